@@ -328,6 +328,14 @@ groups:
           summary: "No active shard accepts certificates that expire in three years."
           runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelogfutureshardmissing
 
+      - alert: TilelogConfigReloadFailing
+        expr: tilelog_config_reload_failing == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has not loaded its current file."
+          runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelogconfigreloadfailing
+
       - alert: TilelogRootsUpdateFailing
         expr: tilelog_roots_update_failing == 1
         for: 30m

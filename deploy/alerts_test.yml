@@ -405,6 +405,15 @@ tests:
       - {expr: *firing, eval_time: 90m, exp_samples: []}
       - {expr: *firing, eval_time: 3h, exp_samples: [{labels: '{alertname="TilelogFutureShardMissing"}', value: 1}]}
 
+  - name: a node does not load its file
+    interval: 5m
+    input_series:
+      - *up
+      - {series: 'tilelog_config_reload_failing', values: '0x9 1x10'}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 60m, exp_samples: []}
+      - {expr: *firing, eval_time: 90m, exp_samples: [{labels: '{alertname="TilelogConfigReloadFailing"}', value: 1}]}
+
   - name: a roots update fails
     interval: 5m
     input_series:

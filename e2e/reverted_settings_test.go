@@ -11,14 +11,19 @@ import (
 	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/format/metadata"
 	"navarretrust.example/tilelog/internal/testkit/harness"
+	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
-// Revision 3 restores the content of revision 1, which n3 still runs, so `apply` does not restart it. The revert needs its proposal.
+// Revision 3 restores the content of revision 1. n3 never receives revision 2, and the revert needs its proposal.
 func TestRevertedFreezeTimeNeedsNoRestartOfUnchangedNodes(t *testing.T) {
 	cluster := startIdleCluster(t, harness.Options{})
-	n1, n2 := cluster.Nodes[0], cluster.Nodes[1]
-	installRevision := func(revision config.Revision, freezeTime time.Time) {
-		require.NoError(t, cluster.EditConfigurations(func(node *config.Node) { node.Revision, node.Shards[0].FreezeAt = revision, freezeTime }))
+	n1, n2, n3 := cluster.Nodes[0], cluster.Nodes[1], cluster.Nodes[2]
+	installRevision := func(revision config.Revision, freezeTime time.Time, nodes ...*harness.Node) {
+		for _, node := range nodes {
+			configuration := testutil.Must(config.Load(node.GetConfigFile()))
+			configuration.Revision, configuration.Shards[0].FreezeAt = revision, freezeTime
+			require.NoError(t, configuration.Save(node.GetConfigFile()))
+		}
 	}
 	waitForPlannedFreeze := func(isExpected bool) {
 		cluster.waitUntil(func() error {
@@ -29,11 +34,8 @@ func TestRevertedFreezeTimeNeedsNoRestartOfUnchangedNodes(t *testing.T) {
 			return err
 		})
 	}
-	installRevision(2, time.Now().AddDate(0, 1, 0).UTC().Truncate(time.Hour))
-	cluster.restartNodes(n1, n2)
-	cluster.waitUntilReady(cluster.Nodes...)
+	installRevision(2, time.Now().AddDate(0, 1, 0).UTC().Truncate(time.Hour), n1, n2)
 	waitForPlannedFreeze(true)
-	installRevision(3, time.Time{})
-	cluster.restartNodes(n2)
+	installRevision(3, time.Time{}, n2, n3)
 	waitForPlannedFreeze(false)
 }

@@ -1,15 +1,20 @@
 package manual
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"net/http/httptest"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"navarretrust.example/tilelog/internal/base/wait"
+	"navarretrust.example/tilelog/internal/testkit/harness/s3"
 	"navarretrust.example/tilelog/internal/testkit/load"
 )
 
@@ -58,8 +63,34 @@ func (s *site) waitForLogLine(node, expected string) {
 	})
 }
 
+// startRetirementReads reads the frozen shard 2027h1 until stop is called. A node may refuse, but not change its answer.
+func (s *site) startRetirementReads(nodes []string) (stop func()) {
+	ctx, cancel := context.WithCancel(s.t.Context())
+	var readers sync.WaitGroup
+	s.t.Cleanup(readers.Wait)
+	for _, node := range nodes {
+		for _, path := range []string{"/2027h1/tile/0/000.p/1", "/2027h1/tile/data/000.p/1", "/2027h1/ct/v1/get-entries?start=0&end=0"} {
+			expected := s.readPath(node, path)
+			readers.Go(func() {
+				for wait.Sleep(ctx, 20*time.Millisecond) {
+					if body, err := s.fetchPath(node, path); err == nil && body != expected {
+						s.t.Errorf("node %s answered %s with %q, expected %q", node, path, body, expected)
+					}
+				}
+			})
+		}
+	}
+	return func() {
+		cancel()
+		readers.Wait()
+	}
+}
+
 func TestRolloverRestartsNoNode(t *testing.T) {
-	s := newSite(t)
+	s := newSerialSite(t)
+	bucket := httptest.NewServer(new(s3.MemoryServer))
+	t.Cleanup(bucket.Close)
+	s.replaceLine("  none", fmt.Sprintf("  mirror: {endpoint: %q, region: us-east-1, bucket: mirror, credentials_file: s3-credentials}\n", bucket.URL))
 	s.deployCluster()
 	nodes := []string{"n1", "n2", "n3"}
 	require.Positive(t, s.submitChains("2027h1", "n1").Receipts)
@@ -71,7 +102,9 @@ func TestRolloverRestartsNoNode(t *testing.T) {
 		retirement := s.readBlocks("Retire a shard", "sh")
 		s.runScript(retirement[0])
 		s.replaceLine("name: 2027h1", s.readBlocks("Retire a shard", "yaml")[0])
+		stopReads := s.startRetirementReads(nodes)
 		s.runScript(retirement[1])
+		stopReads()
 		t.Logf("the rollover took %s", time.Since(startTime))
 		for _, node := range nodes {
 			requireNoFailure(t, s.submitChains("2028h1", node))
@@ -91,6 +124,7 @@ func TestRolloverRestartsNoNode(t *testing.T) {
 			}
 			return nil
 		})
+		require.Regexp(t, `2028h1 .* synchronous`, s.runScript("tilelog status"))
 		require.Equal(t, takeovers, s.listTakeovers("2027h2"))
 	})
 
@@ -111,7 +145,7 @@ func (s *site) mountBundle(node, edit string) {
 }
 
 func TestOrchestratorReplacesFilesWithoutApply(t *testing.T) {
-	s := newSite(t)
+	s := newSerialSite(t)
 	s.replaceLine("name: n3", "${0}  - {name: n4, address: 192.0.2.4, zone: d, roles: [storage, read, submit]}\n")
 	s.deployCluster()
 	nodes := []string{"n1", "n2", "n3", "n4"}
@@ -128,7 +162,8 @@ func TestOrchestratorReplacesFilesWithoutApply(t *testing.T) {
 		s.replaceLine("name: 2027h2", "${0}  - {name: 2028h1}\n")
 		s.runScript("tilelog init cluster.yaml")
 		for edit, expected := range map[string]string{
-			"sed -i '/name: 2027h2/,$d' config.yaml":                         "version",
+			"sed -i '/name: 2027h2/,$d' config.yaml":                         "version: is 0",
+			"sed -i '/name: 2027h2/,/not_after_limit/d' config.yaml":         "no longer serves shard 2027h2",
 			"rm log-keys/2028h1.key.pem":                                     "2028h1.key.pem: no such file",
 			"echo 'bulk_read_bytes_per_second: 1000000000' >> config.yaml":   "more than its shards has changed",
 			"sed -i 's|ct.example.com/2027h1|ct.example.com/x|' config.yaml": "another key, name or origin",
@@ -162,7 +197,7 @@ func TestRunningNodeLoadsAShardThatIsAlreadyCreated(t *testing.T) {
 	s.waitForProblem("lacks shard 2028h1")
 	boots := s.listBoots("n4")
 	require.Contains(t, s.runScript(applyCommand+"; tilelog status --wait 1m"), "To change the shards without a restart: n4")
-	requireNoFailure(t, s.submitChains("2028h1", "n4"))
+	require.Positive(t, s.submitChains("2028h1", "n4").Receipts)
 
 	// It can replace a member.
 	s.runScript("tilelog node drain n2")

@@ -76,6 +76,11 @@ type site struct {
 // newSite marks the test as parallel, and writes the files that the deployment starts from.
 func newSite(t *testing.T) *site {
 	t.Parallel()
+	return newSerialSite(t)
+}
+
+// newSerialSite is for tests that permit no refusal, which the other tests' use of the processors could cause.
+func newSerialSite(t *testing.T) *site {
 	group, err := process.NewGroup()
 	require.NoError(t, err)
 	s := &site{t: t, directory: t.ArtifactDir(), group: group, basePorts: map[string]int{}, publicAddresses: map[string]string{}}

@@ -45,7 +45,7 @@ func (n *node) followFile(ctx context.Context, c *components) error {
 	for wait.SleepPeriod(ctx, filePollInterval) {
 		var err error
 		if !n.getFile().isInstalledAt(n.options.ConfigFile) {
-			err = n.reloadFile(c)
+			err = n.reloadFile(ctx, c)
 		}
 		if errors.Is(err, errDiskFault) {
 			return err
@@ -68,7 +68,7 @@ func (n *node) reportReloadProblem(err error) {
 }
 
 // reloadFile changes nothing unless it succeeds or returns errDiskFault.
-func (n *node) reloadFile(c *components) error {
+func (n *node) reloadFile(ctx context.Context, c *components) error {
 	next, err := loadFile(n.options.ConfigFile)
 	if err != nil {
 		return err
@@ -81,6 +81,9 @@ func (n *node) reloadFile(c *components) error {
 		return err
 	}
 	if err := n.checkAdditions(c, added); err != nil {
+		return err
+	}
+	if err := c.checkRemovals(ctx, removed); err != nil {
 		return err
 	}
 	if err := n.changeShards(c, next, added, removed); err != nil {

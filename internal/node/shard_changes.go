@@ -1,9 +1,14 @@
 package node
 
 import (
+	"context"
+	"fmt"
 	"maps"
 	"slices"
+	"time"
 
+	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/frontend/public"
 )
@@ -16,6 +21,27 @@ func (n *node) checkAdditions(c *components, added []*ct.Log) error {
 	for _, log := range added {
 		if err := c.replicas.CheckAddition(log.Name); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// checkRemovals keeps a file that lacks a shard by mistake from stopping it.
+func (c *components) checkRemovals(ctx context.Context, removed []*ct.Log) error {
+	const lockTimeout = 2 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, lockTimeout)
+	defer cancel()
+	for _, log := range removed {
+		encoded, err := c.lock.Get(ctx, log.ID)
+		if err != nil {
+			return fmt.Errorf("read the lock record of shard %s, which the file no longer serves: %w", log.Name, err)
+		}
+		record, err := protocol.ParseLockRecord(encoded)
+		if err != nil {
+			return fmt.Errorf("lock record of shard %s: %w", log.Name, err)
+		}
+		if !record.PermitsRemoval() {
+			return fmt.Errorf("%w: it no longer serves shard %s, which `tilelog shard retire` has not ended", config.ErrNeedsRestart, log.Name)
 		}
 	}
 	return nil

@@ -25,8 +25,7 @@ func (n *node) openShardCheck(c *components, records *lock.SharedReader) *shardc
 				return shardcheck.LogState{}, err
 			}
 			record, err := protocol.ParseLockRecord(encoded)
-			hasEnded := record.Head.Lifecycle == protocol.Retired || record.ForkReason != ""
-			return shardcheck.LogState{HasEnded: hasEnded, Members: record.Head.Membership.Members()}, err
+			return shardcheck.LogState{HasEnded: record.HasEnded(), Members: record.Head.Membership.Members()}, err
 		},
 	})
 	c.addComponent("shard check", checker)

@@ -6,8 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"navarretrust.example/tilelog/internal/cluster/pki"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/storage"
+	"navarretrust.example/tilelog/internal/storage/catalog"
 	"navarretrust.example/tilelog/internal/storage/placement"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
@@ -64,4 +66,45 @@ func TestNodeThatLacksTheShardStillCountsAsItsHolder(t *testing.T) {
 	remaining, err := cluster.openClient(topology.RoleRead).InspectNode(t.Context(), "n1")
 	require.NoError(t, err)
 	require.EqualValues(t, 1, remaining.CountAll())
+}
+
+func TestShardThatIsAddedAtRunTimeRecoversItsLostSegments(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 3)
+	writeCopies(0, cluster.nodes...)
+	cluster.startAll()
+	node := cluster.nodes[0]
+	node.waitUntilCataloged()
+	node.wipe()
+	cluster.configure = func(options *storage.Options) { options.Logs = nil }
+	node.start()
+	node.waitUntilReady()
+
+	cluster.isWriteSetDown.Store(true) // No copy can be verified.
+	require.NoError(t, node.store.AddShard(testLog, false))
+	require.NotEmpty(t, node.store.Waiting())
+	testutil.WaitUntil(t, waitTimeout, "the catalog has the loss", func() bool {
+		return testutil.Must(catalog.ReadView(t.Context(), cluster.etcd, testLog.ID))[node.Name].Lost.Contains(0)
+	})
+	require.NotEmpty(t, node.store.Unverified())
+	cluster.isWriteSetDown.Store(false)
+	cluster.waitForCopies(0, 3)
+}
+
+func TestShardThatIsRemovedAtRunTimeKeepsItsSegmentsUntilTheirDeletion(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 3)
+	writeCopies(0, cluster.nodes...)
+	cluster.startAll()
+	for _, node := range cluster.nodes {
+		node.waitUntilCataloged()
+	}
+	for _, node := range cluster.nodes {
+		node.store.RemoveShard(testLog)
+		require.Empty(t, slices.Concat(node.store.Waiting(), node.store.Unverified()))
+		require.True(t, node.holds(0))
+		require.True(t, testutil.Must(catalog.ReadView(t.Context(), cluster.etcd, testLog.ID))[node.Name].Held.Contains(0))
+	}
+	require.NoError(t, cluster.openClient(pki.RoleOperator).DeleteLog(t.Context(), testLog.ID))
+	require.Empty(t, cluster.listHolders(0))
 }

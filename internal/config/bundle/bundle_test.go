@@ -99,3 +99,24 @@ func TestGenerate(t *testing.T) {
 		t.Errorf("a shared key gave error %v", err)
 	}
 }
+
+// A running node must not take the first part of its file for a file with fewer shards or settings.
+func TestTruncatedNodeFileIsInvalid(t *testing.T) {
+	directory := Directory(t.TempDir())
+	if err := directory.Generate(buildPlan(t, "a", "b", "c")); err != nil {
+		t.Fatal(err)
+	}
+	path := directory.ConfigFile("n1")
+	content, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for length := len(strings.TrimSpace(string(content))) - 1; length >= 0; length-- {
+		if err := os.Truncate(path, int64(length)); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := config.Load(path); err == nil {
+			t.Fatalf("the first %d of %d bytes are a valid file", length, len(content))
+		}
+	}
+}

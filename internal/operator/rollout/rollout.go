@@ -51,6 +51,8 @@ type rollout struct {
 	cluster *operator.Connection
 	// members is from the last call of refreshMembers.
 	members []operator.NodeStatus
+	// isRemovable is by base64 log ID, for the shards that a node runs and the bundles lack.
+	isRemovable map[string]bool
 	// changesMirrorMode means that a shard's mode in force is not that of the cluster file.
 	changesMirrorMode bool
 }
@@ -105,6 +107,7 @@ func (r *rollout) prepareActions(ctx context.Context, plan bundle.Plan) (hasActi
 	if slices.ContainsFunc(r.hosts, func(h *host) bool { return len(h.installed.Files) > 0 }) || r.hasClusterStarted(ctx) {
 		r.refreshMembers(ctx)
 		r.inspectDirectories(ctx)
+		r.readRemovals(ctx)
 	}
 	if r.cluster != nil {
 		r.cluster.RecordCreations(ctx, r.Output)
@@ -255,11 +258,6 @@ func (r *rollout) needsStart(h *host) bool {
 func (r *rollout) isOutdated(h *host) bool {
 	member := r.getMember(h)
 	return member.State != topology.StateDown && member.RestartDigest != h.restartDigest
-}
-
-// needsReload reports whether the node loads the bundle's shards by itself, once it is installed.
-func (r *rollout) needsReload(h *host) bool {
-	return r.isOutdated(h) && r.getMember(h).ReloadState.CheckSuccessor(h.getReloadState()) == nil
 }
 
 func (r *rollout) needsRestart(h *host) bool { return r.isOutdated(h) && !r.needsReload(h) }
