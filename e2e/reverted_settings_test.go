@@ -20,7 +20,8 @@ func TestRevertedFreezeTimeNeedsNoRestartOfUnchangedNodes(t *testing.T) {
 	n1, n2, n3 := cluster.Nodes[0], cluster.Nodes[1], cluster.Nodes[2]
 	installRevision := func(revision config.Revision, freezeTime time.Time, nodes ...*harness.Node) {
 		for _, node := range nodes {
-			configuration := testutil.Must(config.Load(node.GetConfigFile()))
+			var configuration config.Node
+			testutil.Must(config.DecodeFile(node.GetConfigFile(), &configuration))
 			configuration.Revision, configuration.Shards[0].FreezeAt = revision, freezeTime
 			require.NoError(t, configuration.Save(node.GetConfigFile()))
 		}
