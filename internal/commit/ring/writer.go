@@ -43,7 +43,10 @@ type Writer struct {
 	isFirstHeadPrepared bool
 	replacedRuns        []Run
 
-	serviceTime, nextHeadTime time.Time
+	// waitingBytes is the argument of SetWaitingBytes.
+	waitingBytes int
+
+	serviceTime, lastHeadTime time.Time
 	isTimerSet, isClosed      bool
 	err, lastError            error
 }
@@ -110,6 +113,19 @@ func (w *Writer) IsFull() bool {
 	return w.last.number > w.claimNumber && c.isComplete() && c.needsKeyOf(w.last.number+1, w.ring.options.SlotCount)
 }
 
+// SetWaitingBytes records the length of the entries that the next head will add.
+func (w *Writer) SetWaitingBytes(length int) { w.waitingBytes = length }
+
+// getInterval is halved for large objects. Their PUTs are few beside those of their
+// tiles, and every millisecond holds many of the clients' connections.
+func (w *Writer) getInterval() time.Duration {
+	const largeObjectBytes = 512 << 10
+	if w.waitingBytes >= largeObjectBytes {
+		return w.ring.options.MinInterval / 2
+	}
+	return w.ring.options.MinInterval
+}
+
 // CanAppend reports whether Append may be called now. After false, the callback runs once that may have changed.
 func (w *Writer) CanAppend() bool {
 	options, number := w.ring.options, w.last.number+1
@@ -120,7 +136,7 @@ func (w *Writer) CanAppend() bool {
 	if len(w.pending) > 0 && w.confirmed.coverage.needsKeyOf(number, options.SlotCount) {
 		return false
 	}
-	delay := selectLaterTime(w.nextHeadTime, w.writeTimes[w.ring.getSlot(number)].Add(keyWriteInterval)).Sub(w.ring.env.Now())
+	delay := selectLaterTime(w.lastHeadTime.Add(w.getInterval()), w.writeTimes[w.ring.getSlot(number)].Add(keyWriteInterval)).Sub(w.ring.env.Now())
 	if delay > 0 && !w.isTimerSet {
 		w.isTimerSet = true
 		w.ring.env.After(delay, func() {
@@ -153,7 +169,7 @@ func (w *Writer) Append(commit Commit) {
 		body = appendRun(nil, commit.Start, size, commit.Issuers, commit.Blocks...)
 	}
 	if w.last.number > w.claimNumber { // The submissions that have waited for a takeover follow its first head.
-		w.nextHeadTime = w.ring.env.Now().Add(w.ring.options.MinInterval)
+		w.lastHeadTime = w.ring.env.Now()
 	}
 	w.sendObject(next, body)
 }

@@ -180,6 +180,17 @@ func TestWriterPacesItsPuts(t *testing.T) {
 	require.Zero(t, f.bucket.ThrottledCount)
 }
 
+func TestLargeObjectsFollowSooner(t *testing.T) {
+	f := newFixture(t, 1, 16, 0)
+	writer := f.takeOver()
+	writer.send(f.newCommit(writer.head, 1))
+	writer.send(f.newCommit(writer.head, 1))
+	writer.SetWaitingBytes(1 << 20)
+	start := f.now
+	writer.send(f.newCommit(writer.head, 1))
+	require.Equal(t, 100*time.Millisecond, f.now.Sub(start))
+}
+
 func TestRenewalNeedsNoRead(t *testing.T) {
 	f := newFixture(t, 1, 8, 0)
 	writer := f.takeOver()

@@ -80,6 +80,7 @@ func (r *ringCommitter) advanceRing() {
 	}
 	r.recordConfirmation()
 	r.refreshCoveredSize()
+	r.writer.SetWaitingBytes(r.countWaitingBytes())
 	if !r.committer.isFlushing && !r.committer.isCommitWithheld && r.sentTimestamp != r.head.Timestamp && r.writer.CanAppend() {
 		r.putDurableHead()
 	}
@@ -110,6 +111,16 @@ func (r *ringCommitter) recordConfirmation() {
 			b.times.Durable, b.times.Mirrored = cmp.Or(b.times.Durable, r.env.Now()), r.env.Now()
 		}
 	}
+}
+
+func (r *ringCommitter) countWaitingBytes() (length int) {
+	for _, b := range slices.Backward(r.committer.listUnpublishedBatches()) {
+		if b.head.Timestamp <= r.sentTimestamp {
+			break
+		}
+		length += len(b.blocks)
+	}
+	return length
 }
 
 // putDurableHead sends one object with all batches up to the newest durable one.
