@@ -34,7 +34,7 @@ func listenWithFullBacklog(t *testing.T) string {
 func TestHAProxyAnswersConnectTimeoutOnPersistentConnection(t *testing.T) {
 	const option = "    option allbackups\n"
 	url := startEditedHAProxy(t, strings.NewReplacer(
-		"timeout connect 900ms", "timeout connect 50ms", option, option+"    server n1-unchecked "+listenWithFullBacklog(t)+" backup\n",
+		"timeout connect 900ms", "timeout connect 50ms", option, option+"    server n1.unchecked "+listenWithFullBacklog(t)+" backup\n",
 		"    use_backend writes", "    http-request return status 200 if { path /first }\n    use_backend writes"))
 	connection := testutil.Must(new(net.Dialer).DialContext(t.Context(), "tcp", strings.TrimPrefix(url, "http://")))
 	defer connection.Close()

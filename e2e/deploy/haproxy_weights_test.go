@@ -68,7 +68,7 @@ func TestHAProxyFollowsWeights(t *testing.T) {
 				edits = append(edits, "    default-server ", "    default-server ssl ca-file "+certificateFile+" ", "#tls ", "")
 			}
 			startHAProxyBefore(t, strings.NewReplacer(edits...), startWeightedNode(t, "n1", 1, tlsConfig), startWeightedNode(t, "n2", 73, tlsConfig))
-			for server, weight := range map[string]int{"writes/n1": 1, "writes/n2": 73, "writes/n1-unchecked": 1, "reads/n1": 1, "reads/n2": 73} {
+			for server, weight := range map[string]int{"writes/n1": 1, "writes/n2": 73, "writes/n1.unchecked": 1, "reads/n1": 1, "reads/n2": 73} {
 				require.NoError(t, harness.WaitUntil(t.Context(), func() error {
 					actual, err := queryHAProxy(t.Context(), socketPath, "get weight "+server)
 					if expected := fmt.Sprint(weight, " (initial 100)"); err == nil && actual != expected {

@@ -7,26 +7,19 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 
-	"navarretrust.example/tilelog/deploy"
+	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/config"
+	"navarretrust.example/tilelog/internal/config/haproxy"
 	"navarretrust.example/tilelog/internal/testkit/history"
 )
 
 // HAProxyEndpoint names the first load balancer in load reports.
 const HAProxyEndpoint = "haproxy"
 
-var (
-	// serverLine captures the node number, the name's suffix and the options.
-	serverLine = regexp.MustCompile(`^ +server n(\d+)(\S*) \S+(.*)`)
-	// privilegedLine matches the settings that only root can apply.
-	privilegedLine = regexp.MustCompile(`(?m)^ +(user|group|chroot) .*\n`)
-)
-
-// StartHAProxy runs haproxy from PATH with the shipped configuration, adds it to cluster.Balancers and
+// StartHAProxy runs haproxy from PATH with the generated configuration, adds it to cluster.Balancers and
 // returns its URL. All later load goes through the balancers. With isTLS, it terminates TLS.
 func (cluster *Cluster) StartHAProxy(ctx context.Context, isTLS bool) (string, error) {
 	addresses, err := cluster.reserveAddresses(1)
@@ -37,20 +30,19 @@ func (cluster *Cluster) StartHAProxy(ctx context.Context, isTLS bool) (string, e
 	if err != nil {
 		return "", err
 	}
-	name, url, bind := HAProxyEndpoint, "http://"+addresses[0], addresses[0]
+	name, url, options := HAProxyEndpoint, "http://"+addresses[0], NewHAProxyOptions(addresses[0], cluster.Nodes)
 	if len(cluster.Balancers) > 0 {
 		name = fmt.Sprint(name, len(cluster.Balancers)+1)
 	}
 	if isTLS {
-		url, bind = "https://"+addresses[0], fmt.Sprintf("%s ssl crt %q", addresses[0], certificateFile)
+		url, options.CertificateFile = "https://"+addresses[0], certificateFile
 	}
-	text := FormatHAProxyConfig(bind, cluster.Nodes)
 	if strings.HasPrefix(cluster.Nodes[0].URL, "https:") {
-		text = AddHAProxyNodeTLS(text, certificateFile)
+		options.NodeCAFile = certificateFile
 	}
 	balancer := cluster.addHost(&Node{Name: name, URL: url}, name)
 	balancer.Command = []string{"haproxy", "-db", "-dW", "-f", balancer.getPath(".cfg")}
-	if err := os.WriteFile(balancer.getPath(".cfg"), []byte(text), 0o600); err != nil {
+	if err := os.WriteFile(balancer.getPath(".cfg"), []byte(haproxy.FormatConfig(options)), 0o600); err != nil {
 		return "", err
 	}
 	if err := balancer.Start(); err != nil {
@@ -67,14 +59,6 @@ func (cluster *Cluster) StartHAProxy(ctx context.Context, isTLS bool) (string, e
 		return err
 	})
 }
-
-// AddHAProxyNodeTLS makes a configuration connect to the nodes with TLS.
-func AddHAProxyNodeTLS(text, certificateFile string) string {
-	return strings.NewReplacer("    default-server ", fmt.Sprintf("    default-server ssl ca-file %q ", certificateFile), "#tls ", "").Replace(text)
-}
-
-// RemoveHAProxyPrivileges omits the settings that only the machine's root can apply.
-func RemoveHAProxyPrivileges(text string) string { return privilegedLine.ReplaceAllString(text, "") }
 
 // preparePublicCertificate returns the file with the certificate and key that the cluster's clients trust.
 func (cluster *Cluster) preparePublicCertificate() (path string, err error) {
@@ -101,31 +85,17 @@ func (cluster *Cluster) EnablePublicTLS(ctx context.Context) error {
 	return WaitForWrites(ctx, cluster.Nodes...)
 }
 
-// FormatHAProxyConfig makes the edits that haproxy.cfg asks of an operator. If the
-// caller is not root, it also omits the settings that drop root's privileges.
-func FormatHAProxyConfig(bind string, nodes []*Node) string {
-	// The agent check moves to the server lines, because each node has its own port.
-	const agentCheck = " agent-check agent-port 8400"
-	var text strings.Builder
-	hasAgentCheck := false
-	for line := range strings.Lines(deploy.HAProxyConfig) {
-		hasAgentCheck = strings.Contains(line, agentCheck) || hasAgentCheck && !strings.HasPrefix(line, "backend ")
-		switch server := serverLine.FindStringSubmatch(line); {
-		case strings.HasPrefix(line, "    bind "):
-			fmt.Fprintln(&text, "    bind", bind)
-		case privilegedLine.MatchString(line) && os.Geteuid() != 0:
-		case server == nil:
-			text.WriteString(strings.Replace(line, agentCheck, "", 1))
-		case server[1] == "1":
-			for _, node := range nodes {
-				_, address, _ := strings.Cut(node.URL, "://")
-				options := server[3]
-				if hasAgentCheck {
-					options += " agent-check agent-port " + address[strings.LastIndexByte(address, ':')+1:]
-				}
-				fmt.Fprintln(&text, "    server", node.Name+server[2], address+options)
-			}
-		}
+// NewHAProxyOptions describes a balancer before nodes, each of which has the submit and read roles.
+func NewHAProxyOptions(bind string, nodes []*Node) haproxy.Options {
+	options := haproxy.Options{Bind: bind, IsUnprivileged: os.Geteuid() != 0}
+	for _, node := range nodes {
+		_, address, _ := strings.Cut(node.URL, "://")
+		options.Servers = append(options.Servers, haproxy.Server{Name: topology.NodeName(node.Name), Address: address, Roles: config.DataRoles()})
 	}
-	return text.String()
+	return options
+}
+
+// FormatHAProxyConfig returns the generated configuration for NewHAProxyOptions.
+func FormatHAProxyConfig(bind string, nodes []*Node) string {
+	return haproxy.FormatConfig(NewHAProxyOptions(bind, nodes))
 }

@@ -10,6 +10,7 @@ import (
 	"strconv"
 
 	"navarretrust.example/tilelog/internal/config/bundle"
+	"navarretrust.example/tilelog/internal/config/haproxy"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/operator/dev"
 	"navarretrust.example/tilelog/internal/testkit/harness"
@@ -143,9 +144,10 @@ func (c *cluster) startHAProxy(ctx context.Context) error {
 		servers = append(servers, &harness.Node{Name: server.String(), URL: server.URL})
 	}
 	address, certificateFile := net.JoinHostPort(host.Address, strconv.Itoa(publicPort)), filepath.Join(c.filesDirectory, throughput.CertificateFile)
-	text := harness.FormatHAProxyConfig(fmt.Sprintf("%s ssl crt %q alpn h2,http/1.1", address, certificateFile), servers)
+	options := harness.NewHAProxyOptions(address, servers)
+	options.CertificateFile, options.NodeCAFile, options.IsUnprivileged = certificateFile, certificateFile, true
 	configFile := filepath.Join(c.directory, "haproxy.cfg")
-	if err := os.WriteFile(configFile, []byte(harness.RemoveHAProxyPrivileges(harness.AddHAProxyNodeTLS(text, certificateFile))), 0o600); err != nil {
+	if err := os.WriteFile(configFile, []byte(haproxy.FormatConfig(options)), 0o600); err != nil {
 		return err
 	}
 	if _, err := c.startProgram("haproxy", host, c.cores.Clients, "haproxy", "-db", "-f", configFile); err != nil {
