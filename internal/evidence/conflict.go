@@ -32,7 +32,11 @@ func (d *conflictDetector) publish(ctx context.Context, offered publication) err
 	if !offered.head.IsPinned() && d.isFromAnotherHistory(ctx, err) {
 		if offered.head.Mirror.Mode.NeedsPut() {
 			// The members are stale, but the ring has kept them from signing. See rule C5 in journal/mirror-commits.md.
-			d.service.options.EndTerm(d.shard.signer.Name, fmt.Sprintf("%s: %v", d.sourceName, err))
+			var signed ct.TreeHead
+			if ahead, isAhead := errors.AsType[*tree.AheadError](err); isAhead {
+				signed = ahead.Other
+			}
+			d.service.options.EndTerm(d.shard.signer.Name, signed, fmt.Sprintf("%s: %v", d.sourceName, err))
 			return err
 		}
 		err = fmt.Errorf("%w: %w", tree.ErrFork, err)

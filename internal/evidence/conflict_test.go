@@ -2,6 +2,7 @@ package evidence
 
 import (
 	"context"
+	"fmt"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
@@ -56,18 +57,16 @@ func TestOnlySignedProofHalts(t *testing.T) {
 func TestSourceAheadOfASynchronousShardEndsOnlyTheTerm(t *testing.T) {
 	head := protocol.Head{TreeHead: ct.TreeHead{Size: 10, Timestamp: 100}, Mirror: protocol.MirrorState{Mode: protocol.Synchronous}}
 	for expectedAction, results := range map[string][]error{
-		"": {tree.VerifyPredecessor(head.TreeHead, ct.TreeHead{}, nil)},
-		"end": {
-			tree.VerifyPredecessor(ct.TreeHead{Size: 11, Timestamp: 101}, ct.TreeHead{}, nil),
-			&protocol.SupersededError{Recorded: protocol.Generation{Number: 3}},
-		},
-		"halt": {tree.ErrFork},
+		"":          {tree.VerifyPredecessor(head.TreeHead, ct.TreeHead{}, nil)},
+		"end at 11": {tree.VerifyPredecessor(ct.TreeHead{Size: 11, Timestamp: 101}, ct.TreeHead{}, nil)},
+		"end at 0":  {&protocol.SupersededError{Recorded: protocol.Generation{Number: 3}}},
+		"halt":      {tree.ErrFork},
 	} {
 		for _, result := range results {
 			service, _ := newTestService(t)
 			action, state := "", service.shards.Get(tilestest.Shard)
 			service.options.HaltShard = func(ct.ShardName, string) { action += "halt" }
-			service.options.EndTerm = func(ct.ShardName, string) { action += "end" }
+			service.options.EndTerm = func(_ ct.ShardName, signed ct.TreeHead, _ string) { action += fmt.Sprint("end at ", signed.Size) }
 			service.options.DescribeShard = func(context.Context, ct.ShardName) (writeset.Description, error) {
 				return writeset.Description{Head: head.Authenticate(state.signer.Signer)}, nil
 			}

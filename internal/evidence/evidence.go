@@ -83,8 +83,8 @@ type Options struct {
 	CallMember    func(context.Context, topology.NodeName, *protocolpb.Request) (*protocolpb.Response, error)
 	// HaltShard ends the shard's signing permanently, on every node.
 	HaltShard func(shard ct.ShardName, reason string)
-	// EndTerm makes this node's sequencer resign, so that a takeover compares the shard with the ring.
-	EndTerm func(shard ct.ShardName, reason string)
+	// EndTerm makes this node's sequencer resign, so that a takeover compares the shard with the ring. signed is the source's checkpoint, or zero.
+	EndTerm func(shard ct.ShardName, signed ct.TreeHead, reason string)
 	// Pool and Nodes reach the nodes that upload tiles. Without them, this node uploads all.
 	Pool       *peer.Pool
 	Nodes      func() []topology.Node

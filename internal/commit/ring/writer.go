@@ -104,8 +104,15 @@ func (w *Writer) ResetCoveredSize(size ct.TreeSize) {
 	w.ring.env.After(0, w.notify)
 }
 
-// IsComplete reports whether the tiles and the chain, up to the last confirmed object, hold every entry.
-func (w *Writer) IsComplete() bool { return w.coveredSize >= w.confirmed.coverage.firstEntry }
+// IsComplete reports whether the tiles and the chain hold every entry, and the last confirmed object says so.
+func (w *Writer) IsComplete() bool {
+	return w.confirmed.coverage.isComplete() && w.coveredSize >= w.confirmed.coverage.firstEntry
+}
+
+// IsCompletionUnrecorded reports whether the next object would be the first to say that the bucket is complete.
+func (w *Writer) IsCompletionUnrecorded() bool {
+	return !w.last.coverage.isComplete() && w.getCoverage().isComplete()
+}
 
 // IsFull reports whether the next head waits for the tiles (R7). A term's first head never does, nor one of an incomplete bucket.
 func (w *Writer) IsFull() bool {

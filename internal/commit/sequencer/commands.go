@@ -113,8 +113,8 @@ func (s *Service) HaltShard(shard ct.ShardName, reason string) {
 }
 
 // EndTerm is machine.Machine.EndTerm.
-func (s *Service) EndTerm(shard ct.ShardName, reason string) {
-	s.runEvent(func() { s.machine.EndTerm(shard, reason, func(error) {}) })
+func (s *Service) EndTerm(shard ct.ShardName, signed ct.TreeHead, reason string) {
+	s.runEvent(func() { s.machine.EndTerm(shard, signed, reason, func(error) {}) })
 }
 
 func (c *Client) sendToSequencer(ctx context.Context, command *sequencerpb.Command) error {

@@ -64,12 +64,13 @@ func (r *replicator) finishCall(callCount *int, err error) bool {
 
 // fenceRound collects the answers to one fence per follower.
 type fenceRound struct {
-	reports      protocol.Reports
-	pendingCount int
+	reports                     protocol.Reports
+	followerCount, pendingCount int
+	startTime                   time.Time
 }
 
 func (r *replicator) startFenceRound(followers []*follower) *fenceRound {
-	round := &fenceRound{pendingCount: len(followers)}
+	round := &fenceRound{followerCount: len(followers), pendingCount: len(followers), startTime: r.env.Now()}
 	for _, f := range followers {
 		r.sendFence(f, func(report protocol.Report, err error) {
 			round.pendingCount--

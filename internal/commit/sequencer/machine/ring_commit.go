@@ -26,7 +26,7 @@ type ringCommitter struct {
 	isClosed bool
 	// suffix has the entries before the next batch that no object has.
 	suffix ring.Commit
-	// mirroredSize is the last result of Environment.GetMirroredSize.
+	// mirroredSize is the last result of Environment.GetMirroredSize, or at first the greatest that this process has had.
 	mirroredSize ct.TreeSize
 	// These are the timestamps of the term's last head that was sent, and that the ring has confirmed.
 	sentTimestamp, confirmedTimestamp ct.Timestamp
@@ -34,6 +34,7 @@ type ringCommitter struct {
 
 func (r *ringCommitter) attachWriter(writer *ring.Writer, id protocol.RingID) {
 	r.writer, r.ringID, r.mirror.lastError = writer, id, nil
+	r.mirroredSize = r.mirror.maxMirroredSize
 	writer.SetCallback(r.shard.advance)
 	if r.err != nil {
 		r.closeWriter()
@@ -86,7 +87,7 @@ func (r *ringCommitter) advanceRing() {
 	}
 }
 
-// refreshCoveredSize takes a fall for a loss of tiles. The term's first value may merely be outdated.
+// refreshCoveredSize takes a fall for a loss of tiles. A value below the ring's may merely be outdated.
 func (r *ringCommitter) refreshCoveredSize() {
 	size := r.env.GetMirroredSize(r.signer.Name)
 	if size < r.mirroredSize {
@@ -94,7 +95,7 @@ func (r *ringCommitter) refreshCoveredSize() {
 	} else if size > r.mirroredSize {
 		r.writer.SetCoveredSize(size)
 	}
-	r.mirroredSize = size
+	r.mirroredSize, r.mirror.maxMirroredSize = size, max(r.mirror.maxMirroredSize, size)
 }
 
 func (r *ringCommitter) recordConfirmation() {

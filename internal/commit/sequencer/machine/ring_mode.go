@@ -84,7 +84,8 @@ func (t *term) isModeChangeDue() bool {
 
 func (t *takeover) isRingOpen() bool { return t.ring.writer != nil && verdict.IsOpen(*t.ringState) }
 
-// selectFirstMode returns the mode of the head that follows t.adopted. An open ring never stays behind an asynchronous shard.
+// selectFirstMode returns the mode of the head that follows t.adopted. An asynchronous shard closes an open ring, also
+// before it enters the mode again: only a new generation stops a copy from its asynchronous time.
 func (t *takeover) selectFirstMode() protocol.MirrorMode {
 	adoptedMode := t.adopted.Mirror.Mode
 	switch {
@@ -92,6 +93,8 @@ func (t *takeover) selectFirstMode() protocol.MirrorMode {
 		return protocol.Detaching
 	case t.ring.writer == nil:
 		return protocol.Asynchronous
+	case adoptedMode == protocol.Asynchronous && t.isRingOpen() && t.cause != CauseCreation:
+		return protocol.Leaving
 	case adoptedMode == protocol.Synchronous && !t.isLeavingDue(t.adopted), adoptedMode != protocol.Synchronous && t.checkEntryAllowed() == nil:
 		return protocol.Synchronous
 	case adoptedMode.NeedsPut() || t.isRingOpen():
@@ -146,9 +149,11 @@ func (m *Machine) DetachMirror(name ct.ShardName, done func(error)) {
 }
 
 // EndTerm makes the shard's sequencer, if it is this node, compare its write set with the ring in a new takeover (C5).
-func (m *Machine) EndTerm(name ct.ShardName, reason string, done func(error)) {
+// signed is a verified checkpoint that the write set lacks, or zero. It reveals a bucket that was restored too.
+func (m *Machine) EndTerm(name ct.ShardName, signed ct.TreeHead, reason string, done func(error)) {
 	m.runCommand(name, done, func(s *shard) error {
-		if s.isServing() {
+		s.restriction = s.restriction.Merge(protocol.Restriction{RequiredHead: signed})
+		if s.replicateRestriction(); s.isServing() {
 			s.term.fail(fmt.Errorf("%w: %s", errSuperseded, reason))
 		}
 		done(nil)

@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -137,7 +138,7 @@ func (t *takeover) listDistantCommits(head protocol.Head) (trees []verdict.Commi
 		trees = append(trees, verdict.CommittedTree{Source: "node " + string(node), TreeHead: ct.TreeHead{Size: sizes[node]}})
 	}
 	evidence, _ := awaitEvidence()
-	return append(trees, verdict.CommittedTree{Source: "the outside evidence", TreeHead: evidence.Head})
+	return append(trees, verdict.CommittedTree{Source: "the outside evidence", TreeHead: evidence.Head, IsSizeUnsigned: evidence.Head.Root == ct.Hash{}})
 }
 
 func (t *takeover) newRingFacts(reports protocol.Reports) verdict.RingFacts {
@@ -156,23 +157,22 @@ func (t *takeover) newRingFacts(reports protocol.Reports) verdict.RingFacts {
 	return verdict.RingFacts{Ring: *t.ringState, Reports: reports, LatestHead: t.latestHead, Committed: committed}
 }
 
-// hasRingQuorum reports whether reports suffice to resume from the ring, and whether that question applies (T4).
-// A cold start gives every follower a moment, because any of them may reveal a restored bucket.
-func (t *takeover) hasRingQuorum(reports protocol.Reports) (hasQuorum, isResumable bool) {
+// hasRingQuorum reports whether round suffices to resume from the ring, and whether that question applies (T4).
+// A cold start gives every follower pollTimeout in each round, because any of them may reveal a restored bucket.
+func (t *takeover) hasRingQuorum(round *fenceRound) (hasQuorum, isResumable bool) {
 	if t.ringState == nil || t.cause == CauseCreation {
 		return false, false
 	}
-	facts := t.newRingFacts(reports)
+	facts := t.newRingFacts(round.reports)
 	if !facts.IsResumable() {
 		return false, false
 	}
 	membership := facts.SelectResumedHead().Membership
-	hasWaited := len(reports) == len(t.replicator.followers) || !t.isAwaitingFollowers()
-	return membership.HasMajority(reports.IsTrusted) || hasWaited && membership.HasMajority(reports.Contains), true
+	return membership.HasMajority(round.reports.IsTrusted) || !t.isAwaitingFollowers(round) && membership.HasMajority(round.reports.Contains), true
 }
 
-func (t *takeover) isAwaitingFollowers() bool {
-	return t.ringState != nil && verdict.IsOpen(*t.ringState) && t.env.Now().Sub(t.fenceTime) < pollTimeout
+func (t *takeover) isAwaitingFollowers(round *fenceRound) bool {
+	return t.ringState != nil && verdict.IsOpen(*t.ringState) && len(round.reports) < round.followerCount && t.env.Now().Sub(round.startTime) < pollTimeout
 }
 
 // isRingClaimDue reports whether the reports of a fence count only if a claim has preceded it (T2).
@@ -222,13 +222,15 @@ func (t *takeover) attemptRingClaim(reports protocol.Reports) error {
 	}
 	claim := ring.Claim{Epoch: t.epoch, Restriction: t.restriction}
 	if verdict.IsOpen(state) && t.cause != CauseCreation {
-		claim.BehindReason = t.newRingFacts(reports).FindRestoreEvidence()
+		claim.BehindReason = t.newRingFacts(reports).FindAuthenticRestoreEvidence()
 	}
 	err := t.awaitRingClaim(state, claim)
 	if errors.Is(err, ring.ErrSuperseded) && t.err == nil {
 		t.ringState = nil
 		return nil
 	}
+	// The member that has supplied the evidence may be absent from the second fence.
+	t.ringState.RestoreEvidence = cmp.Or(claim.BehindReason, state.RestoreEvidence)
 	return err
 }
 
@@ -250,7 +252,8 @@ func (t *takeover) selectHead(reports protocol.Reports, diskHead protocol.Head) 
 	if t.isDetaching {
 		return diskHead, t.checkDetachment(reports, diskHead)
 	}
-	if diskHead.Mirror.Mode == protocol.Detaching {
+	isBeforeRing := t.ring.writer != nil && diskHead.Epoch.Counter < t.ringState.Head.Epoch.Counter
+	if diskHead.Mirror.Mode == protocol.Detaching && !isBeforeRing {
 		return diskHead, verdict.NewHalt(verdict.ReasonDetachmentInterrupted, "`tilelog mirror detach` was interrupted; repeat it")
 	}
 	if err := t.checkRingConfigured(diskHead); err != nil {

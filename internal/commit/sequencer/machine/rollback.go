@@ -33,7 +33,7 @@ func (t *takeover) newFacts(reports protocol.Reports, adopted protocol.Head) ver
 		Log: t.signer.Log, Node: t.machine.Name, HasMirror: t.machine.HasMirror,
 		IsCreation: t.cause == CauseCreation, IsOperatorRecovery: t.isRecoveringByOperator(),
 		Reports: reports, Adopted: adopted, Record: t.record, Restriction: t.restriction, ObservedCommitSize: t.minTailSize,
-		IsRingOpen: t.isRingOpen() || t.isDetaching,
+		IsRingOpen: t.isRingOpen() && t.cause != CauseCreation || t.isDetaching,
 	}
 }
 

@@ -96,9 +96,9 @@ func (c *committer) isBatchDue(maxIdleDuration time.Duration) bool {
 	return isIdleBatchDue || c.renewal != nil || c.isMembershipChangeDue() || c.isModeTransient()
 }
 
-// hasUnrecordedChange reports whether an empty batch would change more than timestamps.
+// hasUnrecordedChange reports whether an empty batch would change more than timestamps. The mode must need a PUT.
 func (c *committer) hasUnrecordedChange() bool {
-	return c.head.CommittedLifecycle != c.head.Lifecycle || c.selectSettings() != c.head.Settings ||
+	return c.head.CommittedLifecycle != c.head.Lifecycle || c.selectSettings() != c.head.Settings || c.ring.writer.IsCompletionUnrecorded() ||
 		c.lifecycle == protocol.Active && c.clock.isAgreed && c.isPastFreezeTime(ct.NewTimestamp(c.clock.agreedTime)) ||
 		!slices.Equal(c.listJoiningMembers(c.head.Membership), c.head.JoiningMembers)
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
@@ -39,8 +38,6 @@ type takeover struct {
 
 	// hasLockAnswered is set during an early fence, which reads the answer only after the ring's claim.
 	hasLockAnswered bool
-	// fenceTime is that of the first fence.
-	fenceTime time.Time
 
 	hasPrefetchedWindow bool
 	// inheritedWindow is that of a renewed term, and is valid only for the tree inheritedHead.
@@ -257,7 +254,7 @@ func (t *takeover) swapEpoch(epoch protocol.Epoch) error {
 // A member could promise and then roll back while the others are still being asked,
 // so a second round shows that the whole quorum held the promise at once.
 func (t *takeover) fenceTwice() (protocol.Reports, error) {
-	t.minTailSize, t.fenceTime = t.observedCommitSize, t.env.Now()
+	t.minTailSize = t.observedCommitSize
 	first := t.replicator.startFenceRound(t.replicator.followers)
 	for {
 		reports, err := t.awaitQuorum(first)
@@ -271,7 +268,7 @@ func (t *takeover) fenceTwice() (protocol.Reports, error) {
 		if err := t.claimRing(reports); err != nil {
 			return nil, err
 		}
-		second, startTime := t.replicator.startFenceRound(t.replicator.filterFollowers(reports.Contains)), t.env.Now()
+		second := t.replicator.startFenceRound(t.replicator.filterFollowers(reports.Contains))
 		// The others count in no quorum. Binding them now saves a round trip if a member of the quorum lacks the tail.
 		for _, f := range t.replicator.followers {
 			if !reports.Contains(f.name) && f.replicationCount == 0 {
@@ -280,10 +277,10 @@ func (t *takeover) fenceTwice() (protocol.Reports, error) {
 		}
 		// If a member fails between the rounds, the second is repeated with those that answered the first one late.
 		isRepeatDue := func() bool {
-			return !t.hasQuorum(second.reports) && len(first.reports) > len(reports) && (second.pendingCount == 0 || t.env.Now().Sub(startTime) >= pollInterval)
+			return !t.hasQuorum(second) && len(first.reports) > len(reports) && (second.pendingCount == 0 || t.env.Now().Sub(second.startTime) >= pollInterval)
 		}
 		t.waitUntil(callTimeout, func() bool {
-			return t.hasQuorum(second.reports) || isRepeatDue() || first.pendingCount+second.pendingCount == 0
+			return t.hasQuorum(second) || isRepeatDue() || first.pendingCount+second.pendingCount == 0
 		})
 		if isRepeatDue() {
 			continue
@@ -297,11 +294,11 @@ func (t *takeover) fenceTwice() (protocol.Reports, error) {
 	}
 }
 
-func (t *takeover) hasQuorum(reports protocol.Reports) bool {
-	if hasQuorum, isResumable := t.hasRingQuorum(reports); isResumable {
+func (t *takeover) hasQuorum(round *fenceRound) bool {
+	if hasQuorum, isResumable := t.hasRingQuorum(round); isResumable {
 		return hasQuorum
 	}
-	return t.hasDiskQuorum(reports)
+	return t.hasDiskQuorum(round.reports)
 }
 
 func (t *takeover) hasDiskQuorum(reports protocol.Reports) bool {
@@ -317,9 +314,9 @@ func (t *takeover) hasDiskQuorum(reports protocol.Reports) bool {
 
 // awaitQuorum returns the round's reports so far, once they form a takeover quorum.
 func (t *takeover) awaitQuorum(round *fenceRound) (protocol.Reports, error) {
-	t.waitUntil(2*callTimeout, func() bool { return t.hasQuorum(round.reports) || round.pendingCount == 0 && !t.isAwaitingFollowers() })
+	t.waitUntil(2*callTimeout, func() bool { return t.hasQuorum(round) || round.pendingCount == 0 && !t.isAwaitingFollowers(round) })
 	// An operator's recovery is judged by checkForRollback alone.
-	if t.err == nil && !t.hasQuorum(round.reports) && t.cause != CauseOperatorRecovery {
+	if t.err == nil && !t.hasQuorum(round) && t.cause != CauseOperatorRecovery {
 		// The head that selected the followers may be lost, or survive only on a
 		// node that it no longer names.
 		if latest := round.reports.FindLatestHead(t.record.Head); latest.Exists() {

@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"fmt"
+	"slices"
 
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/ring"
@@ -24,6 +25,8 @@ const (
 type CommittedTree struct {
 	Source string
 	ct.TreeHead
+	// IsSizeUnsigned marks a witness's size, which may be false.
+	IsSizeUnsigned bool
 }
 
 // RingFacts is what a takeover compares with the ring, by rules T4 to T8 of journal/mirror-commits.md.
@@ -73,11 +76,24 @@ func (f RingFacts) FindRestoreEvidence() string {
 	return f.Ring.RestoreEvidence
 }
 
+// FindAuthenticRestoreEvidence is FindRestoreEvidence for a claim's record, which outlasts its source.
+// A witness's size must not keep stale disks from the ring permanently.
+func (f RingFacts) FindAuthenticRestoreEvidence() string {
+	f.Committed = slices.Clone(f.Committed)
+	for i := range f.Committed {
+		if f.Committed[i].IsSizeUnsigned {
+			f.Committed[i].Size = 0
+		}
+	}
+	return f.FindRestoreEvidence()
+}
+
 func (f RingFacts) listCommittedTrees() []CommittedTree {
 	trees := append([]CommittedTree(nil), f.Committed...)
 	for _, report := range f.Reports {
 		source := "member " + string(report.Member)
-		trees = append(trees, CommittedTree{source, report.CommittedHead.TreeHead}, CommittedTree{source, ct.TreeHead{Size: report.CommittedSize}})
+		trees = append(trees, CommittedTree{Source: source, TreeHead: report.CommittedHead.TreeHead},
+			CommittedTree{Source: source, TreeHead: ct.TreeHead{Size: report.CommittedSize}})
 	}
 	return trees
 }
