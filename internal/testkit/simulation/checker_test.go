@@ -32,15 +32,17 @@ type checker struct {
 	frontier tree.Frontier
 	indexes  map[ct.DedupKey]ct.LeafIndex
 
-	isCommitted map[ct.TreeHead]bool
+	committedHeads map[ct.TreeHead]protocol.Head
 	// Signatures and receipts are pending until entries reaches them.
 	pendingSignatures []ct.TreeHead
 	pendingReceipts   []receipt
 	lastSigned        ct.TreeHead
 	// visible is the least that a checkpoint read starting now must return.
 	visible ct.TreeHead
-	// allowsStaleReads is set once two running majorities may exist. The ring keeps them from forking, but not from serving.
+	// allowsStaleReads is set while two running majorities may exist. The ring keeps them from forking, but not from serving.
 	allowsStaleReads bool
+	// isBucketIntact enables checkBucket. requiresCompleteBucket is set while nothing may cause a gap.
+	isBucketIntact, requiresCompleteBucket bool
 
 	serialCount, receiptCount, readCount int
 }
@@ -48,19 +50,20 @@ type checker struct {
 func newChecker(w *world) checker {
 	return checker{
 		world: w, roots: []ct.Hash{tree.ComputeRoot(nil)},
-		indexes: map[ct.DedupKey]ct.LeafIndex{}, isCommitted: map[ct.TreeHead]bool{},
+		indexes: map[ct.DedupKey]ct.LeafIndex{}, committedHeads: map[ct.TreeHead]protocol.Head{},
 	}
 }
 
 func (c *checker) recordCommit(encodedRecord []byte) {
-	c.isCommitted[testutil.Must(protocol.ParseLockRecord(encodedRecord)).Head.TreeHead] = true
+	head := testutil.Must(protocol.ParseLockRecord(encodedRecord)).Head
+	c.committedHeads[head.TreeHead] = head
 }
 
 func (c *checker) recordSignature(head ct.TreeHead) {
 	switch {
 	case head == c.lastSigned:
 		return
-	case !c.isCommitted[head]:
+	case !c.committedHeads[head].Exists():
 		c.world.failf("I2: checkpoint of size %d was signed without a commit", head.Size)
 	case head.Timestamp.Time().After(c.world.now().Add(2 * time.Second)):
 		c.world.failf("checkpoint timestamp %v is in the future", head.Timestamp.Time())
@@ -69,6 +72,7 @@ func (c *checker) recordSignature(head ct.TreeHead) {
 		c.world.failf("P2: timestamps and sizes of checkpoints %v and %v disagree", head, c.lastSigned)
 	case head.Timestamp > c.lastSigned.Timestamp:
 		c.lastSigned = head
+		c.checkBucket(c.committedHeads[head])
 	}
 	c.pendingSignatures = append(c.pendingSignatures, head)
 	c.checkPending()
@@ -103,9 +107,9 @@ func (c *checker) checkPending() {
 
 // beginRead returns the check for the result of a checkpoint read that starts now.
 func (c *checker) beginRead() func(ct.TreeHead) {
-	minimum := c.visible
+	minimum, allowsStaleResult := c.visible, c.allowsStaleReads
 	return func(result ct.TreeHead) {
-		if !c.allowsStaleReads && (result.Size < minimum.Size || result.Timestamp < minimum.Timestamp) {
+		if !allowsStaleResult && !c.allowsStaleReads && (result.Size < minimum.Size || result.Timestamp < minimum.Timestamp) {
 			c.world.failf("P1: read size %d at timestamp %d after size %d and timestamp %d were visible",
 				result.Size, result.Timestamp, minimum.Size, minimum.Timestamp)
 		}

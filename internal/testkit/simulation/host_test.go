@@ -40,6 +40,8 @@ type host struct {
 	lacksMirror     bool
 	// isMirrorBlocked makes this host's reads for a cold start time out.
 	isMirrorBlocked bool
+	// ringLocation, unless empty, is the name under which the file knows the bucket.
+	ringLocation string
 	// process is nil while the host is down.
 	process *process
 

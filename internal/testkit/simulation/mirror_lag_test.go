@@ -21,8 +21,17 @@ func (w *world) recordCheckpoints() {
 	if m == nil || m.isDown || m.isRecordBlocked || signed.Timestamp <= m.Signed.Timestamp || signed.Size < m.Signed.Size {
 		return
 	}
-	if h := w.findSequencer(); h != nil && !h.lacksMirror && h.getStatus().Head.Generation.CheckSucceeds(m.Generation, m.Signed.Timestamp) == nil {
-		m.Generation, m.Signed = h.getStatus().Head.Generation, signed
+	h := w.findSequencer()
+	if h == nil || h.lacksMirror {
+		return
+	}
+	head := h.getStatus().SignedHead
+	if head.Mirror.Mode.NeedsPut() && !m.areTilesBlocked && head.Timestamp > m.Complete.Timestamp {
+		m.Complete = head.TreeHead
+	}
+	// In synchronous mode, the record is written only if it lacks the generation.
+	if head.Generation.CheckSucceeds(m.Generation, m.Signed.Timestamp) == nil && (!head.Mirror.Mode.NeedsPut() || head.Generation != m.Generation) {
+		m.Generation, m.Signed = head.Generation, signed
 	}
 }
 

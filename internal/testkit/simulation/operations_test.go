@@ -27,6 +27,8 @@ type operator struct {
 	staleHosts map[*host]bool
 	// hadMirrorOutage permits a cold start to wait for an operator.
 	hadMirrorOutage bool
+	// hasOpenRing allows any number of stale disks, and isBucketRestored none.
+	hasOpenRing, isBucketRestored bool
 }
 
 // backup is the whole cluster at one instant.
@@ -166,7 +168,7 @@ func (o *operator) forgetReadyHosts() {
 }
 
 func (o *operator) restoreHost(h *host, restored backup) {
-	if !o.isWithinFaultModel(func(other *host) bool { return other == h }) {
+	if o.isBucketRestored || !o.hasOpenRing && !o.isWithinFaultModel(func(other *host) bool { return other == h }) {
 		return
 	}
 	disk := restored.disks[h]
@@ -206,7 +208,7 @@ func (o *operator) endSomeOutages() {
 // runWithinFaultModel runs a command for which the hosts that h cannot reach count among the f.
 func (o *operator) runWithinFaultModel(h *host, start func(*host, func(error))) {
 	isAbsent := func(other *host) bool { return !other.isRunning() || o.network.isBlocked[[2]*host{h, other}] }
-	if !h.isRunning() || !o.isWithinFaultModel(isAbsent) {
+	if !h.isRunning() || !o.hasOpenRing && !o.isWithinFaultModel(isAbsent) {
 		return
 	}
 	faultRate := o.network.faultRate
@@ -249,12 +251,13 @@ func (o *operator) runStep(step operation) {
 	o.obtainReceipts(1, 200*time.Millisecond)
 	h.readCheckpoint()
 	if o.mirror != nil && !o.mirror.isDown && o.findSequencer() != nil && o.findSequencer().getStatus().Head.Generation == o.mirror.Generation {
-		o.evidence, o.mirror.Signed = o.checker.lastSigned, o.checker.lastSigned
+		if o.evidence = o.checker.lastSigned; !o.findSequencer().getStatus().Head.Mirror.Mode.NeedsPut() {
+			o.mirror.Signed = o.evidence
+		}
 	}
 }
 
-// finishOperations ends every fault, and runs only the commands that the runbook requires.
-func (o *operator) finishOperations() {
+func (o *operator) endAllFaults() {
 	o.tracef("HEAL")
 	o.network = network{isBlocked: map[[2]*host]bool{}}
 	if o.mirror != nil {
@@ -263,6 +266,11 @@ func (o *operator) finishOperations() {
 	for _, h := range o.hosts {
 		h.start()
 	}
+}
+
+// finishOperations ends every fault, and runs only the commands that the runbook requires.
+func (o *operator) finishOperations() {
+	o.endAllFaults()
 	for attempt := 0; attempt < 5 && (!o.obtainReceipts(1, 2*time.Second) || o.lock.value == nil); attempt++ {
 		for _, start := range []func(*host, func(error)){startRecovery, o.startCreation} {
 			if !o.getLockRecord().Head.IsCreated() {
@@ -281,27 +289,36 @@ func (o *operator) finishOperations() {
 	}
 	o.checker.checkProgress()
 	o.expect(o.getLockRecord().Head.Settings == protocol.Settings{WriteSetSize: o.writeSetSize}, "the settings of the majority")
+	o.expectAllReady()
+}
+
+func (o *operator) expectAllReady() {
 	o.expect(o.runUntil(10*time.Second, func() bool {
 		return !slices.ContainsFunc(o.hosts, func(h *host) bool { return !h.process.isReady })
 	}), "every node to become ready")
 }
 
-func runOperationSeed(seed uint64) *world {
+func newOperationWorld(seed uint64) *world {
 	sizes := [][2]int{{3, 3}, {5, 3}, {3, 3}, {4, 3}, {3, 3}, {5, 3}, {3, 3}, {6, 5}}[seed%8]
 	w := newWorld(seed, sizes[0], sizes[1])
-	w.drawsCallers = true
-	defer w.close()
-	w.watchesReadiness = true
-	w.restartAllHosts()
+	w.drawsCallers, w.watchesReadiness = true, true
+	return w
+}
+
+// newOperator draws whether the shard will be created or imported.
+func newOperator(w *world) *operator {
 	w.runFor(10 * time.Millisecond)
 	o := &operator{world: w, staleHosts: map[*host]bool{}}
 	o.startCreation = func(h *host, done func(error)) { h.process.machine.Create(shardName, done) }
 	if w.drawChance(0.25) {
 		o.startCreation = reserveImport(w).startCutover
 	}
-	if w.drawChance(0.3) {
-		w.mirror = &mirror{}
-	}
+	return o
+}
+
+// beginOperations starts the creation, and returns the operations of the seed.
+func (o *operator) beginOperations() (operations []operation) {
+	w := o.world
 	o.takeBackup()
 	o.startCreation(w.hosts[0], func(error) {})
 	if w.drawChance(0.15) {
@@ -319,7 +336,6 @@ func runOperationSeed(seed uint64) *world {
 	if len(w.hosts) > w.writeSetSize {
 		frequentNames = []string{"drain", "rolling restore", "power loss and restore", "cold start of a former write set"}
 	}
-	var operations []operation
 	for _, candidate := range allOperations {
 		if slices.Contains(frequentNames, candidate.name) {
 			operations = append(operations, candidate, candidate, candidate)
@@ -327,6 +343,18 @@ func runOperationSeed(seed uint64) *world {
 			operations = append(operations, candidate)
 		}
 	}
+	return operations
+}
+
+func runOperationSeed(seed uint64) *world {
+	w := newOperationWorld(seed)
+	defer w.close()
+	w.restartAllHosts()
+	o := newOperator(w)
+	if w.drawChance(0.3) {
+		w.mirror = &mirror{}
+	}
+	operations := o.beginOperations()
 	for range 10 {
 		o.runStep(drawElement(w, operations))
 	}

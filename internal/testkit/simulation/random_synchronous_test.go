@@ -35,7 +35,7 @@ var synchronousFaultModels = []func(*injector){
 }
 
 func (i *injector) allowAnyStaleDisks() {
-	i.hasIntactRing = true
+	i.hasIntactRing, i.checker.requiresCompleteBucket = true, true
 	i.faults = append(i.faults, fault{"restore of every disk and the lock", func(i *injector, _ *host) {
 		for _, h := range i.hosts {
 			i.replaceDisk(h, drawElement(i.world, i.snapshots[h.name]))
@@ -51,6 +51,7 @@ func (i *injector) allowModeChanges() {
 
 func (i *injector) allowBucketRestores() {
 	i.faults = slices.DeleteFunc(i.faults, func(f fault) bool { return slices.Contains([]string{"rollback", "wipe", "bit flip", "clone"}, f.name) })
+	i.checker.isBucketIntact = false
 	bucket, snapshots := i.getRingBucket(shardName), []ringtest.Snapshot{nil}
 	restore := fault{"restore of the bucket", func(i *injector, _ *host) {
 		snapshots = append(snapshots, bucket.TakeSnapshot())
@@ -84,6 +85,7 @@ func runSynchronousSeed(seed uint64) *world {
 	if !i.hasIntactRing && w.isHistoryUnverified() { // The asynchronous rules apply to a closed or restored ring.
 		w.runRecoverWithRetries()
 	}
+	w.checker.allowsStaleReads = false // The clones have ended.
 	w.checker.checkProgress()
 	return w
 }

@@ -16,9 +16,10 @@ var (
 	firstSeed = flag.Uint64("first-seed", 0, "first seed of TestRandomFaults and TestRandomOperations")
 	seedCount = flag.Uint64("seeds", 3000, "number of seeds of TestRandomFaults; a tenth with -short")
 
-	operationSeedCount   = flag.Uint64("operation-seeds", 500, "number of seeds of TestRandomOperations; a tenth with -short")
-	synchronousSeedCount = flag.Uint64("synchronous-seeds", 900, "number of seeds of TestRandomSynchronousFaults; a tenth with -short")
-	maxFailureCount      = flag.Int64("max-failures", 5, "number of failed seeds after which a test starts no further seed")
+	operationSeedCount            = flag.Uint64("operation-seeds", 500, "number of seeds of TestRandomOperations; a tenth with -short")
+	synchronousSeedCount          = flag.Uint64("synchronous-seeds", 900, "number of seeds of TestRandomSynchronousFaults; a tenth with -short")
+	synchronousOperationSeedCount = flag.Uint64("synchronous-operation-seeds", 240, "number of seeds of TestRandomSynchronousOperations; a tenth with -short")
+	maxFailureCount               = flag.Int64("max-failures", 5, "number of failed seeds after which a test starts no further seed")
 )
 
 // repeatRandomly runs action on a random host at random intervals until deadline.

@@ -1,12 +1,15 @@
 package simulation
 
 import (
+	"cmp"
 	"time"
 
 	"navarretrust.example/tilelog/internal/commit/ring"
 	"navarretrust.example/tilelog/internal/commit/ring/ringtest"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
+
+const ringLocation = "bucket/prefix"
 
 // getRingBucket returns the keys of a shard's ring. It requires a mirror.
 func (w *world) getRingBucket(shard ct.ShardName) *ringtest.Bucket {
@@ -18,6 +21,12 @@ func (w *world) getRingBucket(shard ct.ShardName) *ringtest.Bucket {
 		m.ringBuckets[shard] = ringtest.NewBucket(w.now)
 	}
 	return m.ringBuckets[shard]
+}
+
+// restoreRing returns the first shard's ring to snapshot, and leaves no evidence in the bucket.
+func (w *world) restoreRing(snapshot ringtest.Snapshot) {
+	w.checker.isBucketIntact = false
+	w.getRingBucket(shardName).RestoreVolume(snapshot)
 }
 
 // getRingNetwork returns the path to the rings, which at first has no faults.
@@ -35,5 +44,5 @@ func (p *process) OpenRing(shard ct.ShardName) (_ ring.Store, location string) {
 		return nil, ""
 	}
 	isUnreachable := func() bool { return m.isDown || p.isMirrorBlocked }
-	return w.getRingNetwork().Connect(w.getRingBucket(shard), p.After, isUnreachable), "bucket/prefix"
+	return w.getRingNetwork().Connect(w.getRingBucket(shard), p.After, isUnreachable), cmp.Or(p.ringLocation, ringLocation)
 }

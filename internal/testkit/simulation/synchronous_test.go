@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
@@ -27,14 +28,18 @@ func startSynchronousWorld(t *testing.T, nodeCount, writeSetSize int) *world {
 }
 
 func (w *world) createSynchronousShard() {
-	w.mirror = &mirror{}
+	w.configureSynchronousMirror()
+	w.createShard()
+	w.expectMode(protocol.Synchronous)
+}
+
+func (w *world) configureSynchronousMirror() {
+	w.mirror, w.checker.isBucketIntact = &mirror{}, true
 	for i := range w.nodes {
 		w.nodes[i].ProtocolVersion = topology.ProtocolVersion
 	}
 	w.proposeMirrorMode(true)
 	w.restartAllHosts()
-	w.createShard()
-	w.expectMode(protocol.Synchronous)
 }
 
 func (w *world) proposeMirrorMode(waitsForMirror bool) {
@@ -134,10 +139,10 @@ func TestEmptiedOrRestoredBucketAloneIsHarmless(t *testing.T) {
 	bucket := w.getRingBucket(shardName)
 	snapshot := bucket.TakeSnapshot()
 	w.expectReceipts(5)
-	bucket.RestoreVolume(snapshot)
+	w.restoreRing(snapshot)
 	w.restartAllHosts()
 	w.expectReceipts(5)
-	bucket.RestoreVolume(nil)
+	w.restoreRing(nil)
 	w.expectReceipts(5)
 	w.expectMode(protocol.Synchronous)
 }
@@ -179,4 +184,87 @@ func TestOperatorContinuesWithoutTheBucket(t *testing.T) {
 	w.mirror.isDown = false
 	w.expectMode(protocol.Synchronous)
 	w.expectReceipts(3)
+}
+
+// The next four tests are the synchronous counterparts of those in open_bugs_test.go.
+
+func TestSynchronousShardSurvivesRecoverWithAbsentAndRolledBackMembers(t *testing.T) {
+	t.Parallel()
+	w, _, b, c := startSynchronousSchedule(t)
+	c.crash()
+	restoreCluster := w.backUpCluster()
+	w.expectReceipts(3)
+	restoreCluster(b)
+	startHosts(b, c)
+	w.runFor(time.Second)
+	w.expect(b.runRecover(nil) == nil, "a recovery")
+	w.expectRecovery()
+}
+
+func TestSynchronousShardSurvivesARollbackOfAllDisksIntoUnrecordedTime(t *testing.T) {
+	t.Parallel()
+	for _, unrecordedDuration := range []time.Duration{0, 8 * time.Second, time.Minute} {
+		w := startIdleSynchronousWorld(t)
+		w.mirror.isRecordBlocked, w.mirror.areTilesBlocked = true, true
+		w.runFor(unrecordedDuration)
+		restoreCluster := w.backUpCluster()
+		w.expectReceipts(3)
+		restoreCluster(w.hosts...)
+		startHosts(w.hosts...)
+		w.expectRecovery()
+	}
+}
+
+func TestCopyBesideASynchronousOriginalSharesItsHistory(t *testing.T) {
+	t.Parallel()
+	original := startIdleSynchronousWorld(t)
+	original.mirror.isRecordBlocked, original.mirror.areTilesBlocked = true, true
+	copied := original.startBlockLevelCopy(t)
+	copied.nodes, copied.checker.isBucketIntact = original.nodes, false
+	copied.proposeMirrorMode(true)
+	copied.restartAllHosts()
+	// The two worlds take turns, and hand over the checker.
+	active, next := original, copied
+	for range 6 {
+		active.expectReceipts(3)
+		active.runFor(time.Second)
+		next.checker = active.checker
+		next.checker.world, next.checker.allowsStaleReads = next, true
+		next.pause(active.elapsed-next.elapsed, next.hosts...)
+		next.runFor(active.elapsed - next.elapsed)
+		active, next = next, active
+	}
+	require.NoError(t, copied.violation)
+}
+
+func TestSynchronousWritesResumeWithoutUnverifiableParty(t *testing.T) {
+	t.Parallel()
+	for name, injectFault := range map[string]func(*world){
+		"absent member": func(w *world) {
+			w.restartAllHosts()
+			w.hosts[2].crash()
+		},
+		"lagging tiles": func(w *world) {
+			w.mirror.areTilesBlocked = true
+			w.runLoad(20 * time.Second)
+			w.restartAllHosts()
+		},
+		"suspension": (*world).pauseAllHosts,
+		"silent witness": func(w *world) {
+			w.evidenceError = errTimeout
+			w.restartAllHosts()
+		},
+		"second failure after the first member's return": func(w *world) {
+			w.hosts[2].crash()
+			w.runFor(30 * time.Second)
+			w.hosts[1].crash()
+			w.hosts[2].start()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := startIdleSynchronousWorld(t)
+			injectFault(w)
+			w.expect(w.obtainReceipts(1, 30*time.Second), "a receipt")
+		})
+	}
 }
