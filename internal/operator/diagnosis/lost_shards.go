@@ -14,7 +14,7 @@ func DescribeRebuild(shard operatorpb.MirroredShard) string {
 		return "Run `tilelog recover --from-mirror`, which rebuilds such a shard with every receipt."
 	}
 	return "The bucket may lack the last receipts, so such a shard can only be rebuilt read-only, with `tilelog import cutover --read-only`; " +
-		`see "Rebuilding a lost cluster" in the manual of outside evidence.`
+		`see "Rebuild a shard read-only" in the runbook.`
 }
 
 // findLostShard returns nil unless the mirror has a shard that neither the lock nor an answering node has.

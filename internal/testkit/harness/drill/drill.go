@@ -14,6 +14,7 @@ import (
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/testkit/harness"
 	"navarretrust.example/tilelog/internal/testkit/harness/disk"
+	"navarretrust.example/tilelog/internal/testkit/harness/s3"
 )
 
 // Kind names a disaster.
@@ -47,7 +48,9 @@ type Options struct {
 	// Rate is in submissions per second. They last for LoadDuration both before the disaster and after the recovery.
 	Rate         float64
 	LoadDuration time.Duration
-	Output       io.Writer
+	// Bucket applies from the start of the load.
+	Bucket s3.Conditions
+	Output io.Writer
 }
 
 type drill struct {
@@ -82,7 +85,12 @@ func (d *drill) prepareCluster(ctx context.Context) error {
 		return err
 	}
 	d.mirrorURL = cluster.GetMirrorURL(mirror)
-	err := cluster.EditConfigurations(func(node *config.Node) {
+	proxy, err := cluster.StartS3Proxy(&mirror, s3.Conditions{})
+	if err != nil {
+		return err
+	}
+	defer proxy.SetConditions(d.Bucket)
+	err = cluster.EditConfigurations(func(node *config.Node) {
 		node.OutsideEvidence = config.OutsideEvidence{Witnesses: []config.Witness{witness}, Mirror: mirror}
 	})
 	if err := errors.Join(err, harness.KillNodes(cluster.Nodes...), harness.StartNodes(cluster.Nodes...), harness.WaitUntilReady(ctx, cluster.Nodes...)); err != nil {
