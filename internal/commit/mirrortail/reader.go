@@ -7,18 +7,25 @@ package mirrortail
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
 	"google.golang.org/protobuf/proto"
 
+	"navarretrust.example/tilelog/internal/base/parallel"
 	"navarretrust.example/tilelog/internal/commit/block"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
-// EndOfIssuers is the offset that follows the last issuer.
-const EndOfIssuers = -1
+const (
+	// EndOfIssuers is the offset that follows the last issuer.
+	EndOfIssuers = -1
+	// RunTileCount ordinary data tiles fill a chunk after compression, so a Source should read that many at once.
+	RunTileCount        = 16
+	checksumWorkerCount = 4
+)
 
 // Source is the content of a complete bucket.
 type Source interface {
@@ -112,19 +119,43 @@ func (r *Reader) getBaseChecksum(ctx context.Context) (protocol.Checksum, error)
 	if r.baseChecksum != nil {
 		return *r.baseChecksum, nil
 	}
-	suffix, byteCount := protocol.Checksum(0), 0
-	for size := r.base; size < r.Head.Size; {
-		run, err := r.Source.ReadRun(ctx, size)
-		if err != nil {
-			return 0, err
-		}
-		for _, leaf := range run.Leaves {
-			suffix, byteCount = suffix.Extend(leaf.Bytes()), byteCount+len(leaf.Bytes())
-		}
-		size += ct.TreeSize(len(run.Leaves))
+	var parts []checksumPart
+	for start, stride := r.base, ct.TreeSize(RunTileCount)<<r.TileHeight; start < r.CoveredSize; start += stride {
+		parts = append(parts, checksumPart{start: start, end: min(start+stride, r.CoveredSize)})
 	}
-	r.baseChecksum = new(r.Head.Checksum.Rewind(suffix, byteCount))
-	return *r.baseChecksum, nil
+	parts = append(parts, checksumPart{start: r.CoveredSize, end: r.Head.Size})
+	slices.Reverse(parts) // The ring's part may be the longest.
+	err := parallel.VisitRange(ctx, checksumWorkerCount, 0, len(parts), func(ctx context.Context, i int) error { return parts[i].readEntries(ctx, r.Source) })
+	if err != nil {
+		return 0, err
+	}
+	checksum := r.Head.Checksum
+	for _, part := range parts {
+		checksum = checksum.Rewind(part.checksum, part.byteCount)
+	}
+	r.baseChecksum = &checksum
+	return checksum, nil
+}
+
+// checksumPart summarizes the entries [start, end).
+type checksumPart struct {
+	start, end ct.TreeSize
+	checksum   protocol.Checksum
+	byteCount  int
+}
+
+func (p *checksumPart) readEntries(ctx context.Context, source Source) error {
+	for size := p.start; size < p.end; {
+		run, err := source.ReadRun(ctx, size)
+		if err != nil {
+			return err
+		}
+		for _, leaf := range run.Leaves[:min(len(run.Leaves), int(p.end-size))] {
+			p.checksum, p.byteCount = p.checksum.Extend(leaf.Bytes()), p.byteCount+len(leaf.Bytes())
+			size++
+		}
+	}
+	return nil
 }
 
 // fillEntries adds a prefix of the entries from chunk.Start to end.

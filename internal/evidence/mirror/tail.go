@@ -16,7 +16,7 @@ import (
 	"navarretrust.example/tilelog/internal/storage/segment"
 )
 
-// tailReads bounds the memory of all shards' reads, each of which holds about runTileCount tiles.
+// tailReads bounds the memory of all shards' reads, each of which holds one run, or four for a base.
 var tailReads = semaphore.NewWeighted(4)
 
 // tailCopy is what the members that copy one head share.
@@ -65,14 +65,14 @@ type tailSource struct {
 	store ring.BlockingStore
 }
 
-// ReadRun reads as many objects of the ring at once as have the entries of runTileCount tiles.
+// ReadRun reads as many objects of the ring at once as have the entries of mirrortail.RunTileCount tiles.
 func (s tailSource) ReadRun(ctx context.Context, start ct.TreeSize) (mirrortail.Run, error) {
 	if start < s.coveredSize {
 		return s.readTileRun(ctx, start)
 	}
 	starts := []ct.TreeSize{start}
 	for _, extent := range s.state.GetExtents() {
-		if extent.Start > start && extent.End <= start+runTileCount*ct.TileWidth && len(starts) < workerCount {
+		if extent.Start > start && extent.End <= start+mirrortail.RunTileCount*ct.TileWidth && len(starts) < workerCount {
 			starts = append(starts, extent.Start)
 		}
 	}

@@ -39,12 +39,12 @@ func (f *fixture) requireRuns(source tileSource, start ct.TreeSize) (runCount in
 
 func TestTailIsReadFromFullAndPartialTiles(t *testing.T) {
 	f := newFixture(t)
-	const size = (runTileCount+1)*ct.TileWidth + 7
+	const size = (mirrortail.RunTileCount+1)*ct.TileWidth + 7
 	source := f.uploadTree(size)
 	require.Equal(t, 2, f.requireRuns(source, 3))
 
 	f.uploadTree(size + ct.TileWidth)
-	f.setObject(ct.Tile{Kind: ct.DataTile, Index: runTileCount + 1, Width: 7}.Path(), nil)
+	f.setObject(ct.Tile{Kind: ct.DataTile, Index: mirrortail.RunTileCount + 1, Width: 7}.Path(), nil)
 	f.requireRuns(source, size-1)
 }
 

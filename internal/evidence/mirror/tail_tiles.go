@@ -19,8 +19,6 @@ import (
 )
 
 const (
-	// runTileCount ordinary data tiles fill a chunk after compression.
-	runTileCount = 16
 	// issuerPageLength issuers take eight round trips.
 	issuerPageLength = 8 * workerCount
 	// An offset in the issuers is the first offsetDigitCount hexadecimal digits of the next fingerprint.
@@ -114,8 +112,8 @@ func (s tileSource) readRequiredObject(ctx context.Context, objectPath string, m
 // readTileRun returns entries from start on, which is below coveredSize. It holds about one page of each tile.
 func (s tileSource) readTileRun(ctx context.Context, start ct.TreeSize) (run mirrortail.Run, _ error) {
 	first := uint64(start / ct.TileWidth)
-	parts := make([][]ct.Leaf, min(runTileCount, ct.CountTiles(s.coveredSize, 0)-first))
-	err := parallel.VisitRange(ctx, runTileCount, 0, len(parts), func(ctx context.Context, i int) (err error) {
+	parts := make([][]ct.Leaf, min(mirrortail.RunTileCount, ct.CountTiles(s.coveredSize, 0)-first))
+	err := parallel.VisitRange(ctx, mirrortail.RunTileCount, 0, len(parts), func(ctx context.Context, i int) (err error) {
 		tile := ct.GetTile(s.coveredSize, 0, first+uint64(i))
 		tile.Kind = ct.DataTile
 		// A partial tile is deleted once the full one exists.
