@@ -74,11 +74,11 @@ func (w TileWriter) uploadDataTile(ctx context.Context, tile ct.Tile, acceptHash
 }
 
 func scanEntries(ctx context.Context, compressed paged.Reader) (leafHashes []ct.Hash, issuers map[ct.Fingerprint]bool, err error) {
-	leafHashes, issuers = make([]ct.Hash, 0, ct.TileWidth), map[ct.Fingerprint]bool{}
+	issuers = map[ct.Fingerprint]bool{}
 	err = segment.ScanTile(&paged.Stream{Context: ctx, ReadPage: compressed}, func(page []byte) error {
 		leaves, err := ct.ParseLeaves(page)
+		leafHashes = append(leafHashes, hashLeaves(leaves)...)
 		for _, leaf := range leaves {
-			leafHashes = append(leafHashes, leaf.Hash())
 			for fingerprint := range leaf.Fingerprints() {
 				issuers[fingerprint] = true
 			}
@@ -86,4 +86,10 @@ func scanEntries(ctx context.Context, compressed paged.Reader) (leafHashes []ct.
 		return err
 	})
 	return leafHashes, issuers, err
+}
+
+func hashLeaves(leaves []ct.Leaf) []ct.Hash {
+	hashes := make([]ct.Hash, len(leaves))
+	ct.HashLeaves(leaves, hashes, nil)
+	return hashes
 }

@@ -155,11 +155,7 @@ func (v *Verifier) readLocalEntries(ctx context.Context, tile ct.Tile, leafHashe
 		return nil, err
 	}
 	leaves, err := ct.ParseLeaves(content)
-	actual := make([]ct.Hash, len(leaves))
-	for i, leaf := range leaves {
-		actual[i] = leaf.Hash()
-	}
-	if err != nil || !bytes.Equal(ct.EncodeHashes(actual), leafHashes) {
+	if err != nil || !bytes.Equal(ct.EncodeHashes(hashLeaves(leaves)), leafHashes) {
 		return nil, cmp.Or(err, errWrongEntries)
 	}
 	v.addIssuers(leaves)
