@@ -103,16 +103,27 @@ func (s *Shard) ClaimGeneration(ctx context.Context, generation protocol.Generat
 	})
 }
 
+// recordOffer holds the arguments of RecordCheckpoint.
+type recordOffer struct {
+	generation protocol.Generation
+	checkpoint ct.Checkpoint
+}
+
 // RecordCheckpoint succeeds once the generation record holds checkpoint, or a successor
 // that this process wrote. It fails with a *protocol.SupersededError, a *tree.AheadError
 // or tree.ErrFork if the record holds anything else than a predecessor.
 func (s *Shard) RecordCheckpoint(ctx context.Context, generation protocol.Generation, checkpoint ct.Checkpoint) error {
+	s.lastOffer.Store(&recordOffer{generation, checkpoint})
 	if err := s.recordLock.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer s.recordLock.Release(1)
 	if last := s.lastRecord; last != nil && last.Generation == generation && last.head.Timestamp >= checkpoint.Timestamp {
 		return nil
+	}
+	s.waitForWriteLimit(ctx, generationPath)
+	if offer := s.lastOffer.Load(); offer.generation == generation && offer.checkpoint.Timestamp > checkpoint.Timestamp {
+		checkpoint = offer.checkpoint // One write serves the caller that waits for this one.
 	}
 	return retryConflicts(func() (err error) {
 		record := s.lastRecord

@@ -48,6 +48,7 @@ type Shard struct {
 	// recordLock guards lastRecord, which is what this process last wrote, or nil after a failure.
 	recordLock *semaphore.Weighted
 	lastRecord *generationRecord
+	lastOffer  atomic.Pointer[recordOffer]
 	// confirmation belongs to ConfirmGeneration.
 	confirmation atomic.Pointer[generationConfirmation]
 
