@@ -282,7 +282,7 @@ groups:
           runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelogdatadamaged
 
       - alert: TilelogEvidenceLagging
-        expr: max by (shard, source) (tilelog_evidence_lag_seconds) > 2
+        expr: max by (shard, source) (tilelog_evidence_lag_seconds{source!="mirror"} > 2 or tilelog_evidence_lag_seconds > 5)
         for: 1m
         labels: {severity: warning}
         annotations:

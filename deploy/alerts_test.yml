@@ -361,7 +361,8 @@ tests:
     interval: 1m
     input_series:
       - *up
-      - {series: 'tilelog_evidence_lag_seconds{shard="a",source="mirror"}', values: '1.5x5 3x5'}
+      - {series: 'tilelog_evidence_lag_seconds{shard="a",source="generation record"}', values: '1.5x5 3x5'}
+      - {series: 'tilelog_evidence_lag_seconds{shard="a",source="mirror"}', values: '3x11'}
     promql_expr_test:
       - {expr: *firing, eval_time: 5m, exp_samples: []}
       - {expr: *firing, eval_time: 8m, exp_samples: [{labels: '{alertname="TilelogEvidenceLagging"}', value: 1}]}
