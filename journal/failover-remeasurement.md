@@ -52,7 +52,7 @@ The same comparison on 32 cores used 8 faults of each kind, and each commit's ow
 ## Membership bursts
 
 With the 100 joining nodes on the same machine, p99 had been 78 to 117 ms against 63 to 82 without them. With those nodes
-[on another machine](../docs/scale.md#membership-bursts), the medians do not differ. The shared machine was the likely cause.
+[on another machine](first-release-scale.md#membership-bursts), the medians do not differ. The shared machine was the likely cause.
 
 ## At 6a2d41e
 

@@ -3,7 +3,7 @@
 ## Problem
 
 The goal for an idle node is under 2% of a core and 100 MB, with nothing per node that grows with the cluster.
-`tilelog-harness idle` measures it; [Scale](../docs/scale.md#idle-cost) has the method and the current figures.
+`tilelog-harness idle` measures it; [another entry](first-release-scale.md#idle-cost) has the method and the first release's figures.
 These are the medians for `11bcfff`, of lock nodes and then the others, on a quiet 8-core virtual machine:
 
 | Nodes | CPU, % | Resident MB | Highest MB | Received, kB/s | Sockets |

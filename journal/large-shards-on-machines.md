@@ -4,5 +4,80 @@
 behave as on a small tree? And do the import, `fsck` and downloads grow with the number of machines? The data takes 1 TB with its copies, and the development machine has 40 GB
 and one disk, so only separate machines can answer.
 
-**Size.** A machine has 26 GB of disk. A local import measured 73 bytes per copy of a minimal entry, 853 for a real-size one, and 47 in the index: 700 GB of segments and 300 GB of index.
+**Size.** A machine has 26 GB of disk. A local import measured 73 bytes per copy of a minimal entry, 848 for a real-size one, and 47 in the index: 700 GB of segments and 300 GB of index.
 A partition of the large index has 5.9 GB, and twice that during its merge, which leaves about 10 GB of each disk for segments. That needs 69 machines.
+
+**Method.** [Capacity](../docs/capacity.md#large-trees) has the machines and the results at 24,000/s, of commit 24edf86. Six 8-core clients ran `tilelog-harness throughput run` as 100 CA instances that give up after 2 s.
+Every machine served both synthetic logs on its loopback address. Hashing the large one takes 14 core-minutes, so `--roots-file` now carries the result. Every machine sampled `/proc` and its metrics each 3 s.
+
+What makes the run easier than a real cluster: the write set had three members, because five replicas of the index would have needed 16 more machines. The index is placed without regard to free space, and two partitions would have filled a disk during
+their merges, so the names were searched for an assignment with at most one on each small machine and none on the large ones. The host may have cached what the machines read after their own caches were emptied.
+
+## Where the time goes
+
+The limit is the nodes' own measured processor time, spread over 69 cores, since every machine gets an equal share. For the index it is `BenchmarkRebuild`'s 0.35 µs for each of a partition's 125 million keys,
+and for the repair 141 MB per machine at the tunnel's 80 MB/s. The shares are means of the one-core machines, before the tail. System time includes the tunnels. No phase waited for the disk for more than 7%.
+
+| Phase | Took, s | Limit, s | Half, 90% and all machines done, s | User, system, steal, idle % | Of which the node, % |
+|---|---|---|---|---|---|
+| Copy, real size | 106 | 43 | 72, 84, 105 | 41, 33, 13, 13 | 50 |
+| Copy, minimal | 221 | 97 | 188, 188, 221 | 41, 31, 12, 15 | 46 |
+| Index of the import: reading the keys | 474 | 44 with the merge | 474, 474, 474 | 25, 26, 7, 41 | 29 |
+| – and merging them | 572 | | 513, 519, 570 | 29, 22, 5, 37 | 44 |
+| `fsck` of the copies, real size | 53 | 36 | 90% of the segments after 40 | 70, 10, 4, 15 | 75 |
+| `fsck` of the copies, minimal | 101 | 69 | 90, 96, 102 | 67, 12, 3, 17 | 74 |
+| Repair of 9.6 GB, at 24,000/s | 14 | 2 | All but one segment after 11 | 15, 26, 7, 52 | 18 |
+| One partition's rebuild, at 24,000/s: reading; with the merge | 180; 269 | 44 | One machine | 37, 36, 14, 11 | 42 |
+
+- **The last machines** of the minimal copy were three that had no idle time with the same work as the others, so their processors were slower. Two of them were also last in `fsck`, and one was last in the real-size copy. Segments in progress
+  accumulate at such a machine. The tail of 20 to 33 s is bounded by the 1,104 workers and not by the tree, so it was left. The last merge had a steal of 47%.
+- **The 8-core machines were 60 to 80% idle** during the import, because a segment is built by one of its holders.
+- **The rebuild** ran at the scheduler's floor of 1.5 million units a second, and a key counts three times. The machine had little more to give: it also served monitors, and was idle for 11%.
+- **The repair** mostly waited. For what was not measured.
+- **The cutover** asks the holders of every segment again before the fence, at 1,100 segments a second. That would be 5 minutes for 20 billion entries, during which the old log still serves.
+
+A receipt without a fault took 43 ms at the median and 94 at p99. The five machines computed for 16% of the time, spent 20% in the kernel and the tunnels, lost 8% to the host and idled for 55%.
+
+| Mean and p99 bucket, ms | Limit, at a round trip of 2 ms | No fault | First second with empty caches | First second of the pause |
+|---|---|---|---|---|
+| Lookup on a one-core machine | 2 | 15, 100 | 24, 100 | 18, 100 |
+| Wait for a batch | 0 | 2.2, 10 | | 4.1, 25 |
+| The call to the sequencer | 8 | 22, 100 | | 410, 1,000 |
+| – its queue and ordering | 0 | 8.1 | | 38 |
+| – append, swap, publication | 2 each | 6.1, 3.9, 1.8 | | 157, 22, 31 |
+| Parsing, verification, signing and wakeups | 0.2 | 1.9 | | 12 |
+
+The lookup is a third of the latency because it is remote, and a submit node [spaces its calls](../docs/deduplication.md#a-lookup) by up to 10 ms. Empty caches added 10 ms for a second, and nothing after 4 s.
+The takeover of the large shard took 113 ms after the pause and 32 ms after the kill, and that of the small one 298 and 32. During the pause, the only other member had a steal of 57%, and commits stalled again in the fourth second.
+
+## An import's index was ten times slower than its limit
+
+All 48 builders advanced in step, at 0.26 million keys/s each, on machines that were 41% idle. The holders' goroutines waited in `checkImportedRoot`. Every builder reads the same 256 segments at about the same time, so the reads of a segment all
+missed the cache of [confirmed roots](bug-foreign-keys-indexed.md), and each asked the write set, the coordinator and the ranked nodes for itself. A builder that was ahead paid for the checks, so the others caught up with it.
+
+Concurrent reads now share one check. The fix came after the machines' import, so **the manual's 572 s are without it**. On one machine, 24 nodes shared six cores and indexed 8 million entries, in alternating runs with under 0.3 s of steal:
+
+| | 24edf86 | With the shared check |
+|---|---|---|
+| Seconds | 7.4, 7.8, 7.3 | 5.6, 4.8, 4.9 |
+| The nodes' processor seconds | 37.7, 40.4, 38.6 | 28.1, 23.1, 24.2 |
+
+Each read still waits for one query of the write set, which shows that the shard is not created. On 69 nodes such queries are 28 ms or more apart. Caching that answer would skip the comparison with the published root after a cutover.
+
+Rebalancing also moved segments away from the machines whose index grew. A few reads then failed at a former holder, and succeeded when they were repeated.
+
+## Reads
+
+In the first runs, the monitors used only the five large machines, and got 287,000 of the 912,000 entries/s that they needed, although those machines were half idle. The readers' floor is divided by all 69 `read` nodes, which left each 26,000 entries/s.
+The scheduler's speed varied between 1 and 16, and was mostly under 3, because the receipts' queue delay was near its target without them. That is [the chosen rule](scheduler.md#the-rule), but the manual had advised this layout without saying where reads must go.
+A larger floor was not tried: a fifth of the whole is more than a one-core machine can send, and those answer the lookups.
+
+Spread over the storage nodes, 33 monitors kept up throughout. The other seven belonged to the client whose list had the destroyed machine. They had 3,039 failed reads and fell behind, probably because that client kept choosing it; no other client had a failure.
+A download uses one connection and got about 10,000 entries/s, less than the log's growth. Whether its round trips or the scheduler limited it was not measured.
+
+[Scale](../docs/scale.md#downloads) has the downloads without submissions. They vary the machines that clients use, not those that hold the data.
+
+## Wrong guesses
+
+- **The copy would take longer than the index.** It ran at nearly twice the estimate, and the index took 72% of the import.
+- **`--shards` also selects what monitors read.** It does not, so the run without a fault had 20 monitors on the large shard. The others used a manifest with one shard.
