@@ -64,7 +64,7 @@ Concurrent reads now share one check. The fix came after the machines' import, s
 
 Each read still waits for one query of the write set, which shows that the shard is not created. On 69 nodes such queries are 28 ms or more apart. Caching that answer would skip the comparison with the published root after a cutover.
 
-Rebalancing also moved segments away from the machines whose index grew. A few reads then failed at a former holder, and succeeded when they were repeated.
+Rebalancing also moved segments during the build. Probably for that reason, the reads of a few segments failed at a former holder, and succeeded when they were repeated.
 
 ## Reads
 
