@@ -1,6 +1,7 @@
 # The first release at scale
 
 The manual had these figures until [the run with two billion entries](large-shards-on-machines.md) and [the idle node's changes](idle-cost.md) outdated them.
+For the current idle figures, 30 nodes ran on two cores; of 60, only 52 were ready within the harness's 30 s.
 Those under Reads and Membership bursts use [the machines of the run with 3,000 nodes](../docs/scale.md#from-3-to-1000-machines).
 
 ## Large trees
