@@ -50,6 +50,7 @@ otherwise have needed an error path that no test reaches. The cost is that a rem
 | Lost segments | The catalog's record is read for each log before it is first overwritten; that was one flag for all logs. |
 | `LogIDPrefixes` | It is published before the index gets the shard. In the other order the node is assigned no partition, and forgets that it may have lost some. |
 | Settings | Members propose those of the loaded file, so `freeze_at` and the range change without a restart. This replaced the task that only followed the revision. |
+| The limit on a monitored mirror's lag | It asks the loaded file, again after each reload, because `monitoring_url` is a field of the shard. |
 | Tombstones, `owner.json`, the MACs of `roots.json` | Checked or rewritten as in a start. |
 | The journal's header listed the shards that refer to it | A shard that was added later would have lost its entries in a boot without it. Each snapshot already says whether it refers to the journal, so the list is gone. |
 

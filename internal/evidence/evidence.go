@@ -108,7 +108,7 @@ type shard struct {
 	// sizeReaders has each witness. mirror is nil without a mirror.
 	sizeReaders map[string]func(context.Context) (ct.TreeHead, error)
 	mirror      mirrorShard
-	isMonitored bool
+	isMonitored atomic.Bool
 	collector   witness.Collector
 	// publishers is nil unless this node publishes the shard.
 	publishers atomic.Pointer[[]*publisher]
@@ -187,7 +187,7 @@ func (s *Service) addWitness(state *shard, client *witness.Client) {
 func (s *Service) addMirror(state *shard) {
 	target := s.bucket.OpenShard(state.signer.Signer, s.options.Tiles)
 	state.mirror = target
-	state.isMonitored = s.options.IsMonitored != nil && s.options.IsMonitored(state.signer.Name)
+	s.refreshMonitoring(state)
 	if s.options.Pool != nil {
 		target.SetUploaders(func() []mirror.Uploader { return s.listUploaders(state.signer.Log) })
 	}

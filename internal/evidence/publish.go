@@ -69,8 +69,6 @@ func (s *Service) runShard(ctx context.Context, state *shard) {
 	if state.mirror != nil {
 		tasks.Go(func() { state.mirror.ProbeService(ctx) })
 		tasks.Go(func() { s.scrubMirror(ctx, state) })
-	}
-	if state.isMonitored {
 		tasks.Go(func() { s.pollCheckpoint(ctx, state) })
 	}
 	name := state.signer.Name

@@ -40,7 +40,7 @@ func (n *node) openEvidence(c *components) (err error) {
 			return protocol.Head{}, false
 		},
 		IsMonitored: func(name ct.ShardName) bool {
-			return slices.ContainsFunc(n.config.Shards, func(shard config.Shard) bool { return shard.Name == name && n.config.IsMirrorMonitored(shard) })
+			return slices.ContainsFunc(n.getFile().Shards, func(shard config.Shard) bool { return shard.Name == name && n.config.IsMirrorMonitored(shard) })
 		},
 		IsStandby: func(name ct.ShardName) bool {
 			return slices.ContainsFunc(c.sequencer.Status(), func(status machine.ShardStatus) bool { return status.Name == name && status.IsStandby })

@@ -82,6 +82,9 @@ func (n *node) changeShards(c *components, next *loadedFile, added, removed []*c
 			return err
 		}
 	}
+	if c.evidence != nil {
+		c.evidence.RefreshMonitoring()
+	}
 	n.updatePublicAPI(c, added)
 
 	for _, log := range removed {
