@@ -277,7 +277,7 @@ func TestTileOfSeveralPagesIsRestoredFromTheBucket(t *testing.T) {
 	for _, leaf := range testutil.Must(ct.ParseLeaves(testutil.Must(testContent.ReadTile(tile)))) {
 		chain := make([]byte, 0x5000)
 		testutil.Must(io.ReadFull(rand.Reader, chain))
-		large = slices.Concat(large, leaf.Bytes()[:len(leaf.Bytes())-2], []byte{0x50, 0}, chain)
+		large = append(large, slices.Concat(leaf.Bytes()[:len(leaf.Bytes())-2], []byte{0x50, 0}, chain)...)
 	}
 	bucket.objects.Store(tile.Path(), segment.CompressTile(large))
 	requireTile := func(store *storage.Store) {

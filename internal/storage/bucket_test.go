@@ -26,7 +26,11 @@ type fakeBucket struct {
 	dataTileReadCount, writeCount atomic.Int64
 }
 
-var errBucketDown = errors.New("the bucket is down")
+var (
+	errBucketDown = errors.New("the bucket is down")
+	// storedTiles maps a ct.Tile to its generated object.
+	storedTiles sync.Map
+)
 
 func (b *fakeBucket) deleteObject(path string) { b.objects.Store(path, []byte(nil)) }
 
@@ -38,10 +42,14 @@ func (b *fakeBucket) getObject(path string) []byte {
 	if err != nil {
 		return nil
 	}
+	if content, isFound := storedTiles.Load(tile); isFound {
+		return content.([]byte)
+	}
 	content, _ := testContent.ReadTile(tile)
 	if tile.Kind == ct.DataTile {
-		return segment.CompressTile(content)
+		content = segment.CompressTile(content)
 	}
+	storedTiles.Store(tile, content)
 	return content
 }
 
