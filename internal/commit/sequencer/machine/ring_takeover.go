@@ -69,8 +69,9 @@ func (t *takeover) readRingState() error {
 func (t *takeover) prepareRing() error {
 	head := t.latestHead
 	if t.cause == CauseCreation {
-		head, t.isEnteringMode = t.record.Head, t.checkEntryAllowed() == nil
+		head = t.record.Head
 	}
+	t.isEnteringMode = head.Epoch.Counter == 0 && t.checkEntryAllowed() == nil // A new shard issues no receipt without the ring.
 	if err := t.checkRingConfigured(head); err != nil && !t.isDetaching {
 		return err
 	}
@@ -88,6 +89,9 @@ func (t *takeover) prepareRing() error {
 	if err == nil && isColdStart && verdict.IsOpen(*t.ringState) {
 		t.distantCommits = t.listDistantCommits(t.ringState.Head)
 		err = t.learnBootIDs() // The ring's head may have other members.
+	}
+	if t.cause == CauseMissingHeartbeat && !t.isSequencerMissing() {
+		return fmt.Errorf("%w: its heartbeats have begun during the search of the ring", errSuperseded)
 	}
 	return t.checkColdStartPossible(err)
 }
