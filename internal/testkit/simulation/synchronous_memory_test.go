@@ -80,3 +80,13 @@ func TestSuspendedMemoryFromAnAsynchronousPeriodSignsNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestRestoredMemoryWithAnEarlierClockSignsNoEarlierTimestamp(t *testing.T) {
+	t.Parallel()
+	w, _ := restoreWithMemory(t, startIdleSynchronousWorld, func(original *world) {
+		original.runFor(1500 * time.Millisecond)
+		original.signOneEntry()
+	})
+	w.findSequencer().startTakeover()
+	w.expectRecovery()
+}
