@@ -48,7 +48,7 @@ func TestSourceAheadOfRestoredMemoryAndBucketStopsSignatures(t *testing.T) {
 func TestRestoredMemoryDoesNotReopenAClosedRing(t *testing.T) {
 	t.Parallel()
 	w, _ := restoreWithMemory(t, startIdleSynchronousWorld, func(original *world) { original.changeMode(protocol.Asynchronous) })
-	w.pauseAllHosts()
+	w.runFor(2 * time.Second)
 	w.proposeMirrorMode(true)
 	w.expectNoSignatureAfterColdStart()
 	w.expectReason(verdict.ReasonRingAhead)

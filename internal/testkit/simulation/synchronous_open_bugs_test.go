@@ -48,7 +48,7 @@ func TestRebuildFromARestoredBucket(t *testing.T) {
 	w.loseCluster(w.hosts...)
 	restoreBucket()
 	w.expectKnownFork(t, func() {
-		w.hosts[0].process.machine.RecoverFromMirror(shardName, machine.MirrorRecovery{}, func(error) {})
+		startRebuild(w.hosts[0], func(error) {})
 	})
 }
 

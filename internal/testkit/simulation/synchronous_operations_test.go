@@ -66,8 +66,10 @@ func (o *synchronousOperator) listDiskOperations() []operation {
 			}
 		}},
 		{"needless rebuild", func(_ *operator, h *host) {
-			if o.hasOpenRing && h.isRunning() {
-				o.tracef("rebuild: %v", h.recoverFromMirror(machine.MirrorRecovery{}))
+			// Running members that the command does not reach would remain as a second cluster.
+			if o.hasOpenRing {
+				o.network.isBlocked = map[[2]*host]bool{}
+				o.runWithinFaultModel(h, startRebuild)
 			}
 		}},
 	}
@@ -116,9 +118,11 @@ func (o *synchronousOperator) rebuildFromMirror() {
 	for index := range o.nodes {
 		o.nodes[index].Draining = false // A new write set needs its full size.
 	}
-	if h := drawElement(o.world, o.hosts); h.isRunning() {
-		o.tracef("rebuild: %v", h.recoverFromMirror(machine.MirrorRecovery{}))
-	}
+	o.runWithinFaultModel(drawElement(o.world, o.hosts), startRebuild)
+}
+
+func startRebuild(h *host, done func(error)) {
+	h.process.machine.RecoverFromMirror(shardName, machine.MirrorRecovery{}, done)
 }
 
 // detectOpenRing uses only what the status shows to an operator.
@@ -133,15 +137,17 @@ func (o *synchronousOperator) detectOpenRing() {
 // followRunbook runs the command that the status asks for, if any.
 func (o *synchronousOperator) followRunbook() {
 	h := drawElement(o.world, o.hosts)
-	hasTail := slices.ContainsFunc(o.hosts, func(h *host) bool { return h.getReplica().Head().IsCreated() })
 	switch isCreated := o.getLockRecord().Head.IsCreated(); {
 	case o.hasReason(verdict.ReasonDetachmentInterrupted):
 		o.runWithinFaultModel(h, func(h *host, done func(error)) { h.process.machine.DetachMirror(shardName, done) })
-	case o.hasOpenRing && (!hasTail || o.hasReason(verdict.ReasonMembersEmpty) || o.hasReason(verdict.ReasonRebuiltElsewhere)):
+	case o.hasOpenRing && (o.hasReason(verdict.ReasonMembersEmpty) || o.hasReason(verdict.ReasonRebuiltElsewhere)):
 		o.rebuildFromMirror()
 	case !isCreated || o.isHistoryUnverified():
 		if o.runWithinFaultModel(h, startRecovery); !o.getLockRecord().Head.IsCreated() {
 			o.runWithinFaultModel(h, o.startCreation)
+		}
+		if o.hasOpenRing && !o.getLockRecord().Head.IsCreated() {
+			o.rebuildFromMirror()
 		}
 	}
 }

@@ -269,3 +269,17 @@ func TestBucketThatIsReportedAsCompleteCanBeRebuiltFrom(t *testing.T) {
 	w.loseCluster(w.hosts...)
 	w.expectRebuild(w.hosts[0])
 }
+
+func TestTakeoverIntoAFullRingLearnsOfTheTiles(t *testing.T) {
+	t.Parallel()
+	w := startWorldWithSmallRing(t)
+	w.mirror.areTilesBlocked = true
+	for range w.limits.Ring.SlotCount - 2 {
+		w.runFor(time.Second)
+		w.signOneEntry()
+	}
+	w.mirror.areTilesBlocked = false
+	w.runFor(time.Second)
+	w.findSequencer().startTakeover()
+	w.expectRecovery()
+}

@@ -26,7 +26,7 @@ type ringCommitter struct {
 	isClosed bool
 	// suffix has the entries before the next batch that no object has.
 	suffix ring.Commit
-	// mirroredSize is the last result of Environment.GetMirroredSize, or at first the greatest that this process has had.
+	// mirroredSize is the last result of Environment.GetMirroredSize.
 	mirroredSize ct.TreeSize
 	// These are the timestamps of the term's last head that was sent, and that the ring has confirmed.
 	sentTimestamp, confirmedTimestamp ct.Timestamp
@@ -34,7 +34,9 @@ type ringCommitter struct {
 
 func (r *ringCommitter) attachWriter(writer *ring.Writer, id protocol.RingID) {
 	r.writer, r.ringID, r.mirror.lastError = writer, id, nil
-	r.mirroredSize = r.mirror.maxMirroredSize
+	if size := r.env.GetMirroredSize(r.signer.Name); size < r.mirror.maxMirroredSize {
+		writer.ResetCoveredSize(size)
+	}
 	writer.SetCallback(r.shard.advance)
 	if r.err != nil {
 		r.closeWriter()
