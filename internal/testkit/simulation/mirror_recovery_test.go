@@ -281,3 +281,25 @@ func TestFailedRebuildLeavesNoShard(t *testing.T) {
 	w.mirror.areTilesUnreadable = false
 	w.expectRebuild(w.hosts[0])
 }
+
+// The former members would not learn of another write set, and would serve their last checkpoint.
+func TestRebuildKeepsARunningWriteSet(t *testing.T) {
+	t.Parallel()
+	w := startSynchronousWorld(t, 6, 3)
+	members := w.getMembers()
+	w.mirror.isDown = true
+	w.expectNoSignature()
+	for index, node := range w.nodes {
+		w.nodes[index].Draining = slices.Contains(members, node.Name)
+	}
+	w.mirror.isDown = false
+	startRebuild(w.hosts[5], func(error) {})
+	w.expectReceipts(3)
+	for _, h := range w.hosts {
+		if slices.Contains(members, h.name) {
+			w.setPartition(true, h, w.hosts[3:]...)
+		}
+	}
+	w.obtainCheckpoint(w.hosts[0], time.Second)
+	w.expectRecovery()
+}

@@ -97,7 +97,12 @@ func (t *takeover) selectRecoveryWriteSet() (protocol.WriteSet, error) {
 		return !report.Head.Exists()
 	})
 	t.probePeers(t.selectWriteSet(survivors), func() bool { return t.err != nil })
-	writeSet := slices.DeleteFunc(t.selectWriteSet(survivors), func(member topology.NodeName) bool { return !t.hasReport(member) })
+	writeSet := t.selectWriteSet(survivors)
+	// A running majority would not learn of another write set, and would keep serving its last checkpoint.
+	if membership := t.latestHead.Membership; membership.HasMajority(t.isRecovered) {
+		writeSet = slices.Clone(membership.Current)
+	}
+	writeSet = slices.DeleteFunc(writeSet, func(member topology.NodeName) bool { return !t.hasReport(member) })
 	if size := t.machine.Settings[t.signer.Name].WriteSetSize; len(writeSet) < size {
 		return nil, cmp.Or(t.err, fmt.Errorf("waiting for storage nodes on %d hosts, as write_set_size requires; %v answer", size, writeSet))
 	}
