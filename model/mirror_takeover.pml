@@ -37,7 +37,7 @@
 #else
 #define HAS_FAILOVERS true
 #endif
-#define COUNT(mask) (((mask) & 1) + ((mask) >> 1 & 1) + ((mask) >> 2 & 1) + ((mask) >> 3 & 1) + ((mask) >> 4 & 1))
+#define COUNT(mask) (((mask) & 1) + ((mask) >> 1 & 1) + ((mask) >> 2 & 1) + ((mask) >> 3 & 1) + ((mask) >> 4 & 1) + ((mask) >> 5 & 1))
 #define F (COUNT(SET_0) / 2)
 
 #define OLD 0
@@ -415,7 +415,8 @@ inline select_mode() {
 #ifdef MODES
     if
     :: TERM.has_claim -> next_mode = SYNCHRONOUS
-    :: mode[TERM.head] == SYNCHRONOUS -> next_mode = LEAVING
+    /* An asynchronous shard closes a ring that a detachment or a restore has left open. */
+    :: mode[TERM.head] == SYNCHRONOUS || TERM.has_claim && IS_OPEN(TERM.expected_head) -> next_mode = LEAVING
     :: skip
     fi
 #endif

@@ -32,6 +32,11 @@ var synchronousFaultModels = []func(*injector){
 	(*injector).allowAnyStaleDisks,
 	(*injector).allowModeChanges,
 	(*injector).allowBucketRestores,
+	(*injector).allowDetachments,
+	func(i *injector) {
+		i.allowDetachments()
+		i.allowBucketRestores()
+	},
 }
 
 func (i *injector) allowAnyStaleDisks() {
@@ -49,8 +54,24 @@ func (i *injector) allowModeChanges() {
 	i.faults = append(i.faults, change, change, change)
 }
 
-func (i *injector) allowBucketRestores() {
+func (i *injector) forbidStaleDisks() {
 	i.faults = slices.DeleteFunc(i.faults, func(f fault) bool { return slices.Contains([]string{"rollback", "wipe", "bit flip", "clone"}, f.name) })
+}
+
+// allowDetachments runs the command at any time, so that up to f members are absent.
+func (i *injector) allowDetachments() {
+	i.forbidStaleDisks()
+	i.allowModeChanges()
+	detach := fault{"detachment", func(_ *injector, h *host) {
+		if h.isRunning() {
+			h.startDetachment()
+		}
+	}}
+	i.faults = append(i.faults, detach, detach, detach)
+}
+
+func (i *injector) allowBucketRestores() {
+	i.forbidStaleDisks()
 	i.checker.isBucketIntact = false
 	bucket, snapshots := i.getRingBucket(shardName), []ringtest.Snapshot{nil}
 	restore := fault{"restore of the bucket", func(i *injector, _ *host) {
@@ -81,6 +102,10 @@ func runSynchronousSeed(seed uint64) *world {
 			w.nodes[index].Draining = false // A new write set needs its full size.
 		}
 		w.repeatUntil(10*time.Second, func() bool { return w.findSequencer() != nil }, func() { w.tracef("recovery: %v", w.hosts[0].recoverFromMirror(machine.MirrorRecovery{})) })
+	}
+	for attempt := 0; attempt < 5 && w.hasReason(verdict.ReasonDetachmentInterrupted); attempt++ {
+		w.hosts[0].startDetachment()
+		w.obtainReceipts(1, 5*time.Second)
 	}
 	if !i.hasIntactRing && w.isHistoryUnverified() { // The asynchronous rules apply to a closed or restored ring.
 		w.runRecoverWithRetries()

@@ -121,7 +121,7 @@ func TestFalseEvidenceOfARestoreLetsNoStaleDisksOverwriteTheRing(t *testing.T) {
 	t.Parallel()
 	w := startIdleSynchronousWorld(t)
 	restoreCluster := w.backUpCluster()
-	w.expectReceipts(3)
+	w.signOneEntry()
 	restoreCluster(w.hosts...)
 	w.uploadRingAgain()
 	startHosts(w.hosts...)
