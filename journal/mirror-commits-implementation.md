@@ -17,7 +17,7 @@ the code decides differently or in addition. The code is in `machine/ring_*.go`,
 | M2, T7 | Wait until the tiles cover what no object will hold. | An object may have a **gap**. The bucket is incomplete until the tiles reach it, and R7 does not apply meanwhile. | An emptied bucket would otherwise stop writes until 14 TB were uploaded again. Forks depend only on heads. An incomplete bucket can make a restore wait for a member, but not fork. |
 | R7 | A takeover uploads tiles if the ring is full. | A claim and a first head carry the replaced object's entries forward. | A takeover needs no tile encoder, and no time that grows with the lag. |
 | M2 | `generation.json` gets a format that earlier releases refuse. | The format is unchanged. | Disks from before the entry have an older generation, which every release refuses. Later ones have heads that an earlier release cannot parse. |
-| M3 | Only a synchronous shard leaves. | Any takeover that holds a claim on an open ring, and will not stay synchronous, commits a `leaving` head. | After O2 the old ring stays open, and T7 then claims no generation. An asynchronous shard would have run without that protection for good. |
+| M3 | Only a synchronous shard leaves. | Any takeover that holds a claim on an open ring, and will not stay synchronous, commits a `leaving` head. So does an asynchronous one [before it enters again](mirror-commits-code-review.md). | After O2 the old ring stays open, and T7 then claims no generation. An asynchronous shard would have run without that protection for good. |
 | T7 | A ring with another ID is behind, and is continued. | The head has a digest of the bucket's name and prefix. A node with another one refuses to take over. | A mistyped prefix in one standby's file looked like an emptied bucket. The shard would have moved there silently, and the real bucket would have lacked receipts. |
 | T6 | "Extends" compares root hashes at the ring's size. | The takeover reads the tail's entries after the ring's head, and extends the ring's frontier by them. | The first object needs those entries anyway. The read is skipped if a member's committed size is past the ring, which is then behind. |
 | T2 | A renewal's predecessor finishes its PUTs. | It stops sending, and the successor claims from its state without a search. A handover waits up to 400 ms for the same. | A PUT that lands after the successor's listing ends the successor's term (R6). |
