@@ -6,7 +6,7 @@
 //	ca/          the cluster CA and its key
 //	operator/    operator.yaml, public keys, unused-keys/ and a certificate for administrative calls
 //	operators/   the same for each named operator
-//	log-keys/    SHARD.key.pem, SHARD.pub.pem, SHARD.origin, SHARD.imported, SHARD.retired, shard-settings and started
+//	log-keys/    SHARD.key.pem, SHARD.pub.pem, SHARD.origin, SHARD.imported, SHARD.retired, shard-settings, keyless-nodes and started
 //	nodes/NAME/  config.yaml and every file that it names
 //	revisions    the history of the bundles
 package bundle
@@ -53,6 +53,9 @@ func (d Directory) ShardSettingsFile() string { return d.join("log-keys", "shard
 // StartedFile returns the empty file with which `tilelog apply` records that a node has answered. It is part of the key backup.
 func (d Directory) StartedFile() string { return d.join("log-keys", "started") }
 
+// BalancerFile returns the path of the HAProxy configuration.
+func (d Directory) BalancerFile() string { return d.join("load-balancer", "haproxy.cfg") }
+
 // OperatorFiles returns the paths of the operator's credentials.
 func (d Directory) OperatorFiles() pki.Files { return pki.FilesIn(d.OperatorDirectory()) }
 
@@ -73,6 +76,9 @@ func (d Directory) Generate(plan Plan) error {
 	}
 	authority, err := d.openAuthority()
 	if err != nil {
+		return err
+	}
+	if err := d.writeKeylessNodes(plan.KeylessNodes); err != nil {
 		return err
 	}
 	retiredShards, err := d.prepareLogKeys(plan)

@@ -11,7 +11,7 @@ import (
 	"navarretrust.example/tilelog/internal/config"
 )
 
-// OperatorSnapshot has, by path, the files with which the operator directories describe the cluster.
+// OperatorSnapshot has, by path, the files with which the operator directories and the load balancer describe the cluster.
 // It omits their certificates, which follow the CA.
 type OperatorSnapshot map[string][]byte
 
@@ -25,6 +25,9 @@ func (d Directory) ReadOperatorSnapshot() (OperatorSnapshot, error) {
 		}
 	}
 	snapshot := OperatorSnapshot{}
+	if content, err := os.ReadFile(d.BalancerFile()); err == nil { // It is optional.
+		snapshot[d.BalancerFile()] = content
+	}
 	for _, directory := range directories {
 		err := fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
 			isDescription := path == config.OperatorFile || strings.HasPrefix(path, "log-keys/") || strings.HasPrefix(path, copiedFilesPrefix)

@@ -15,6 +15,7 @@ import (
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/config/bundle"
+	"navarretrust.example/tilelog/internal/config/kubernetes"
 )
 
 const (
@@ -32,6 +33,9 @@ type clusterFile struct {
 	AgeRecipients []config.AgeRecipient `json:"age_recipients"`
 	Nodes         []clusterNode         `json:"nodes"`
 	Shards        []clusterShard        `json:"shards"`
+	LoadBalancer  loadBalancer          `json:"load_balancer"`
+	// Kubernetes is nil unless the nodes are pods.
+	Kubernetes *kubernetes.Settings `json:"kubernetes"`
 }
 
 type clusterNode struct {
@@ -60,30 +64,40 @@ func (s clusterShard) isImported() bool { return s.Imported != nil && *s.Importe
 // LoadPlan reads a cluster file, and reports every mistake with its line and field. It
 // writes to output the settings that are correct only in unusual deployments.
 func LoadPlan(path string, confirmedShards []string, output io.Writer) (bundle.Plan, error) {
-	var file clusterFile
-	content, err := config.DecodeFile(path, &file)
+	return new(clusterFile).loadPlan(path, confirmedShards, output)
+}
+
+// loadPlan is LoadPlan, and fills f.
+func (f *clusterFile) loadPlan(path string, confirmedShards []string, output io.Writer) (bundle.Plan, error) {
+	content, err := config.DecodeFile(path, f)
 	if err != nil {
 		return bundle.Plan{}, err
 	}
-	plan := bundle.Plan{SourceDirectory: filepath.Dir(path), Operators: file.Operators, AgeRecipients: file.AgeRecipients}
-	for _, node := range file.Nodes {
-		plan.Nodes = append(plan.Nodes, node.buildConfiguration(file.Shared))
-	}
-	for _, shard := range file.Shards {
-		plan.Shards = append(plan.Shards, shard.applyDefaults(file.URL, plan.SourceDirectory))
-	}
-	if err := file.validate(plan).Locate(path, content); err != nil {
+	plan := bundle.Plan{SourceDirectory: filepath.Dir(path), Operators: f.Operators, AgeRecipients: f.AgeRecipients}
+	if err := f.applyKubernetesDefaults().Locate(path, content); err != nil {
 		return bundle.Plan{}, err
 	}
-	if err := file.checkChanges(plan, confirmedShards).Locate(path, content); err != nil {
+	if plan.KeylessNodes, err = f.limitKeyHosts(bundle.Directory(plan.SourceDirectory)); err != nil {
 		return bundle.Plan{}, err
 	}
-	if warnings := file.listWarnings(plan).Locate(path, content); warnings != nil {
+	for _, node := range f.Nodes {
+		plan.Nodes = append(plan.Nodes, node.buildConfiguration(f.Shared))
+	}
+	for _, shard := range f.Shards {
+		plan.Shards = append(plan.Shards, shard.applyDefaults(f.URL, plan.SourceDirectory))
+	}
+	if err := f.validate(plan).Locate(path, content); err != nil {
+		return bundle.Plan{}, err
+	}
+	if err := f.checkChanges(plan, confirmedShards).Locate(path, content); err != nil {
+		return bundle.Plan{}, err
+	}
+	if warnings := f.listWarnings(plan).Locate(path, content); warnings != nil {
 		fmt.Fprintln(output, warnings)
 	}
 	shards := plan.Shards
 	plan.Shards = nil
-	for i, shard := range file.Shards {
+	for i, shard := range f.Shards {
 		if shard.Retired {
 			plan.RetiredShards = append(plan.RetiredShards, shards[i])
 		} else {
@@ -107,7 +121,7 @@ func (n clusterNode) buildConfiguration(shared config.Shared) config.Node {
 		listenHost = "0.0.0.0" // etcd binds only to an IP address.
 	}
 	node := config.Node{
-		Name: n.Name, Host: cmp.Or(n.Host, n.Address), Zone: n.Zone, Roles: n.Roles, Shared: shared, AgeRecipient: n.AgeRecipient,
+		Name: n.Name, Host: n.getHost(), Zone: n.Zone, Roles: n.Roles, Shared: shared, AgeRecipient: n.AgeRecipient,
 		DataDirectory: cmp.Or(n.DataDirectory, defaultDataDirectory),
 		Listen: config.Listen{
 			Public: cmp.Or(n.Listen.Public, formatAddress(listenHost, 0)),

@@ -26,15 +26,24 @@ type Options struct {
 
 // Initialize writes or updates the CA, log keys and bundles in the directory of the cluster file.
 func Initialize(options Options) error {
-	return UseBundles(options, func(bundle.Plan, bundle.OperatorSnapshot) error { return nil })
+	return generateFiles(options, nil)
 }
 
 // UseBundles is Initialize, followed by a call of use while no other process can change the directory.
-// The snapshot precedes the changes.
+// The snapshot precedes the changes. It refuses a cluster whose nodes are pods.
 func UseBundles(options Options, use func(bundle.Plan, bundle.OperatorSnapshot) error) error {
-	plan, err := LoadPlan(options.ClusterFile, options.ConfirmedShards, options.Output)
+	return generateFiles(options, use)
+}
+
+// generateFiles calls use unless it is nil.
+func generateFiles(options Options, use func(bundle.Plan, bundle.OperatorSnapshot) error) error {
+	var file clusterFile
+	plan, err := file.loadPlan(options.ClusterFile, options.ConfirmedShards, options.Output)
 	if err != nil {
 		return err
+	}
+	if use != nil && file.Kubernetes != nil {
+		return fmt.Errorf("%s has the section kubernetes, so its nodes have no SSH hosts; run `tilelog init`, and follow docs/kubernetes.md", options.ClusterFile)
 	}
 	plan.RotateCertificates = options.RotateCertificates
 	lock, err := dirlock.Acquire(plan.SourceDirectory)
@@ -69,13 +78,16 @@ func UseBundles(options Options, use func(bundle.Plan, bundle.OperatorSnapshot) 
 			fmt.Fprintf(options.Output, "%s is a second copy of the key of shard %s. Delete it, and the field private_key_file.\n", shard.PrivateKeyFile, shard.Name)
 		}
 	}
+	if err := file.writeDeployment(plan, options.Output); err != nil {
+		return err
+	}
 	entries, err := os.ReadDir(nodesDirectory)
 	for _, entry := range entries {
 		if !slices.ContainsFunc(plan.Nodes, func(node config.Node) bool { return string(node.Name) == entry.Name() }) {
 			fmt.Fprintf(options.Output, "%s belongs to no node in the cluster file, and can be deleted.\n", filepath.Join(nodesDirectory, entry.Name()))
 		}
 	}
-	if err != nil {
+	if err != nil || use == nil {
 		return err
 	}
 	return use(plan, previous)

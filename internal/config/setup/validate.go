@@ -60,6 +60,8 @@ func (f *clusterFile) validate(plan bundle.Plan) (p config.Problems) {
 	f.validateShards(&p, plan.Shards, bundle.Directory(plan.SourceDirectory))
 	f.validateEncryption(&p, plan.Nodes)
 	f.validateFiles(&p, plan.SourceDirectory)
+	f.validateBalancer(&p)
+	f.validateKubernetes(&p, plan)
 	return p
 }
 

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
@@ -58,7 +57,7 @@ func (f *clusterFile) comparePublicTLS(p *config.Problems, plan bundle.Plan) {
 	if f.PublicTLS.IsZero() {
 		return
 	}
-	p.Require(strings.HasPrefix(f.URL, "https:"), "url", "the scheme is http, but with public_tls the nodes accept only https")
+	p.Require(f.isHTTPS(), "url", "the scheme is http, but with public_tls the nodes accept only https")
 	field, leaf := "public_tls.acme.domain", &x509.Certificate{DNSNames: f.PublicTLS.ACME.ListDomains()}
 	if path := f.PublicTLS.CertificateFile; filepath.IsAbs(path) {
 		return
