@@ -15,7 +15,7 @@ import (
 
 // WriteLoopbackCertificate atomically writes a self-signed certificate and its key to path,
 // and returns a client configuration that trusts it.
-func WriteLoopbackCertificate(path string) (*tls.Config, error) {
+func WriteLoopbackCertificate(path string, dnsNames ...string) (*tls.Config, error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return nil, err
@@ -24,7 +24,7 @@ func WriteLoopbackCertificate(path string) (*tls.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	template := &x509.Certificate{IPAddresses: []net.IP{{127, 0, 0, 1}}, NotBefore: time.Now(), NotAfter: time.Now().AddDate(0, 1, 0)}
+	template := &x509.Certificate{DNSNames: dnsNames, IPAddresses: []net.IP{{127, 0, 0, 1}}, NotBefore: time.Now(), NotAfter: time.Now().AddDate(0, 1, 0)}
 	template.Subject.CommonName = "loopback"
 	certificateDER, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	if err != nil {
