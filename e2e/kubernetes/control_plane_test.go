@@ -48,7 +48,7 @@ func enterNamespace(t *testing.T) harness.Binaries {
 	directory := t.TempDir()
 	require.NoError(t, harness.Binaries{}.Build(t.Context(), directory, harness.Tilelog, harness.Etcd))
 	require.NoError(t, os.Chmod(filepath.Join(directory, "tilelog"), 0o755))
-	command := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run", "^"+t.Name()+"$")
+	command := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run", "^"+t.Name()+"$", "-rotation-steps", *rotationSteps)
 	command.Env, command.Stdout, command.Stderr = append(os.Environ(), binariesVariable+"="+directory), t.Output(), t.Output()
 	command.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET, Pdeathsig: syscall.SIGKILL}
 	require.NoError(t, command.Run())

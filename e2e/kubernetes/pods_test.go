@@ -142,9 +142,11 @@ func (r *podRunner) runPod(ctx context.Context, p *pod) error {
 		var current struct{ Items []pod }
 		if r.api.getObject(ctx, "pods?fieldSelector=metadata.name%3D"+p.Metadata.Name, &current) != nil {
 			continue
-		} else if len(current.Items) == 0 || current.Items[0].Metadata.UID != p.Metadata.UID {
+		}
+		if len(current.Items) == 0 || current.Items[0].Metadata.UID != p.Metadata.UID {
 			break
-		} else if !container.IsAlive() {
+		}
+		if !container.IsAlive() {
 			r.t.Errorf("the container of %s has exited", p.Metadata.Name)
 			return nil
 		}

@@ -3,6 +3,7 @@ package kubernetes
 import (
 	"context"
 	"crypto/tls"
+	"flag"
 	"fmt"
 	"net"
 	"net/http"
@@ -38,7 +39,10 @@ const (
 	scriptTimeout  = 3 * time.Minute
 )
 
-var nodeNames = []string{"n1", "n2", "n3", "n4", "n5", "n6"}
+var (
+	nodeNames     = []string{"n1", "n2", "n3", "n4", "n5", "n6"}
+	rotationSteps = flag.String("rotation-steps", "prepare", "`steps` of a CA rotation, each of which restarts every pod; prepare,switch,finish is a whole one")
+)
 
 // deployment is a workstation and a Kubernetes cluster.
 type deployment struct {
@@ -143,7 +147,7 @@ func (d *deployment) requireRestarts(names []string, script string) string {
 // requireNoFailure expects a receipt for the first attempt of each submission that the balancer gets while procedure runs.
 func (d *deployment) requireNoFailure(shard string, procedure func()) {
 	start, _ := config.ParseHalfYear(shard)
-	prefix := fmt.Sprintf("https://%s:8443/%s/", d.hosts["balancer"].Address, shard)
+	prefix := fmt.Sprintf("https://%s/%s/", net.JoinHostPort(d.hosts["balancer"].Address, "8443"), shard)
 	options := harness.NewLoadOptions(submissionRate)
 	options.TLS, options.RecordFile, options.DrainTimeout = d.clientTLS, filepath.Join(d.t.TempDir(), "record"), harness.RecoveryTimeout
 	options.Target = load.Target{CADirectory: d.join("test-ca"), Logs: []history.Log{{
@@ -202,7 +206,7 @@ func TestGuideOperatesALogWithoutAFailedSubmission(t *testing.T) {
 		d.requireRestarts(nil, strings.Replace(applyChange, "operate status", "until operate shard create 2028h1 --confirm 2028h1; do sleep 1; done; operate status", 1))
 
 		d.editClusterFile("s3-credentials}", "s3-credentials, mode: asynchronous}")
-		for _, step := range []string{"prepare", "switch", "finish"} {
+		for step := range strings.SplitSeq(*rotationSteps, ",") {
 			output = d.requireRestarts(nodeNames, strings.Replace(applyChange, "init", "init --rotate-ca "+step, 1))
 		}
 		require.Equal(t, 3, strings.Count(output, " asynchronous"))

@@ -96,6 +96,10 @@ func newSerialSite(t *testing.T) *site {
 	s.setClusterFile(s.readBlocks("Describe the cluster", "yaml")[0])
 	s.writeFile("s3-credentials", "[default]\naws_access_key_id = test\naws_secret_access_key = test\n")
 	s.runScript("tilelog config check cluster.yaml")
+	// Most procedures start from three nodes.
+	for _, text := range []string{"write_set_size:", "name: n4", "name: n5"} {
+		s.replaceLine(text, "")
+	}
 	// Nodes must not contact the example's endpoint.
 	s.replaceLine("mirror:", "  none\n")
 	return s
@@ -178,7 +182,11 @@ func (s *site) replaceLine(text, replacement string) {
 func (s *site) tryScript(script string) (string, error) {
 	ctx, cancel := context.WithTimeout(s.t.Context(), scriptTimeout)
 	defer cancel()
-	command := exec.CommandContext(ctx, "bash", "-euo", "pipefail", "-c", s.readFile("testdata/prompts.sh")+s.readBlocks("Set up the shell", "sh")[0]+script)
+	variables := s.readBlocks("Set up the shell", "sh")[0] + "NODES="
+	for _, match := range addressPattern.FindAllStringSubmatch(s.clusterFile, -1) {
+		variables += match[1] + `\ `
+	}
+	command := exec.CommandContext(ctx, "bash", "-euo", "pipefail", "-c", s.readFile("testdata/prompts.sh")+variables+"\n"+script)
 	command.Dir, command.Env, command.WaitDelay = s.workstation, s.environment, 5*time.Second
 	s.group.Attach(command)
 	startTime := time.Now()

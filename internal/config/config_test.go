@@ -8,14 +8,13 @@ import (
 	"testing"
 )
 
-// readExample returns the configuration shown in the manual.
 func readExample(t testing.TB) string {
 	t.Helper()
-	manual, err := os.ReadFile("../../docs/configuration.md")
+	content, err := os.ReadFile("testdata/node.yaml")
 	if err != nil {
 		t.Fatal(err)
 	}
-	return strings.TrimPrefix(strings.Split(string(manual), "```")[1], "yaml\n")
+	return string(content)
 }
 
 func loadText(t *testing.T, directory, text string) (*Node, error) {

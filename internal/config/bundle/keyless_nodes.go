@@ -23,7 +23,7 @@ func (d Directory) ReadKeylessNodes() (names []topology.NodeName, _ error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
-	for _, name := range strings.Fields(string(content)) {
+	for name := range strings.FieldsSeq(string(content)) {
 		names = append(names, topology.NodeName(name))
 	}
 	return names, err

@@ -88,6 +88,6 @@ func (f *clusterFile) writeDeployment(plan bundle.Plan, output io.Writer) error 
 	if previous, err := os.ReadFile(path); err == nil && bytes.Equal(previous, content) {
 		return nil
 	}
-	fmt.Fprintf(output, "%s has changed. Install it on each load balancer once the nodes run this configuration.\n", path)
+	fmt.Fprintf(output, "Wrote a new %s. Install it on each load balancer once the nodes run this configuration.\n", path)
 	return durable.WriteFile(path, content)
 }
