@@ -100,6 +100,7 @@ func newSerialSite(t *testing.T) *site {
 	for _, text := range []string{"write_set_size:", "name: n4", "name: n5"} {
 		s.replaceLine(text, "")
 	}
+	clear(s.publicAddresses)
 	// Nodes must not contact the example's endpoint.
 	s.replaceLine("mirror:", "  none\n")
 	return s
