@@ -16,7 +16,7 @@ import (
 	"navarretrust.example/tilelog/internal/testkit/load"
 )
 
-// The fault tests call the load package. This test runs the commands of docs/load-testing.md.
+// The fault tests call the load package. This test runs the commands of docs/testing.md.
 func TestLoadCommandAppliesItsFlags(t *testing.T) {
 	cluster := startIdleCluster(t, harness.Options{})
 	require.NoError(t, cluster.EnablePublicTLS(t.Context()))

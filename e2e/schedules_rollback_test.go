@@ -1,7 +1,7 @@
 package e2e
 
-// The TestSchedule tests run the failure schedules in docs/testing.md. "Nearest
-// form" marks one whose exact message order cannot be forced from outside.
+// The TestSchedule tests run fixed sequences of faults, which journal/fault-harness.md lists.
+// "Nearest form" marks one whose exact message order cannot be forced from outside.
 // This file has those about stale, foreign and cloned disks.
 
 import (

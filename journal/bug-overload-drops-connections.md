@@ -7,7 +7,7 @@ The kernel sees only the address, so health checks, reads and other clients behi
 
 **Fix.** The throttle starts only once refusals have outnumbered receipts ten times for 3 s; a refusal costs about a tenth of a receipt. A trusted HTTP proxy is never throttled.
 
-**Method.** That of [the manual](../docs/performance-under-load.md). A cell has the seconds until normal, and the attempts that timed out. Each is one run, beside the others of its row.
+**Method.** That of [the manual](../docs/performance.md). A cell has the seconds until normal, and the attempts that timed out. Each is one run, beside the others of its row.
 
 | Two nodes paused for 15 s | 7b3c1ef | Before | Now |
 |---|---|---|---|

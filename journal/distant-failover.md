@@ -74,7 +74,7 @@ Rounds now slow down only for the latency that distance does not explain, and th
 
 ## Result
 
-Commit b650458 and the first release ran alternately at 70 ms, with 40 monitors, and every history passed. [Performance](../docs/performance.md#distant-sites) has the runs.
+Commit b650458 and the first release ran alternately at 70 ms, with 40 monitors, and every history passed. [Another entry](early-release-measurements.md#distant-sites) has the runs.
 
 - The gap was 0.98, 1.06 and 1.06 s, so **the goal is missed by 0.06 s** in two runs, 0.34 s above the floor.
 - Through HAProxy, which shared the client's 4 cores, three pauses cost 1.17, **1.53** and 1.15 s, and 0.52 issuance seconds in all. In the second, seven shards took at most 1.24 s, and

@@ -18,7 +18,7 @@ The independent check's rehearsal found that.
 
 ## TLS failover, old against new
 
-[Performance](../docs/performance.md#failover) has three full runs. One had a gap of 2.66 s, where 804c862 had at most 0.92 s, so both releases then ran alternately with the
+[Another entry](early-release-measurements.md#failover) has three full runs. One had a gap of 2.66 s, where 804c862 had at most 0.92 s, so both releases then ran alternately with the
 new client: `failover --count 10 --duration 150s --partition --tls`. Nodes, HAProxy and the client shared 8 cores, of which a fifth was idle on average.
 
 | Commit | Median gap in a partition, s | Worst gap, s | Worst lost issuance, s | Planned moves |

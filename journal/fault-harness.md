@@ -90,3 +90,31 @@ delayed, by about 11 s each, which left sequences of 13, 10 and 27 consecutive c
 
 One limit did change. A run could end during a backoff of 16 s, which exceeds the drain timeout of 10 s. After a cold start, the run now waits up to
 30 s for such submissions. One that has a failed attempt after the last round must still complete within 10 s.
+
+## The fixed schedules
+
+Each schedule is a fixed sequence of faults that a simpler design would not survive. Its test is named `TestScheduleNN…`.
+A, B and C are the members of a write set. Where a test cannot force the order of messages from outside, the last column
+says how it approximates the schedule.
+
+| NN | Schedule | Expected | Nearest form |
+|---|---|---|---|
+| 01 | B is restored and joins a lagging C, without A | Refusals until A is back | |
+| 02 | A replaced sequencer resumes and reaches a rolled-back member and lock | It signs nothing | |
+| 03 | A restarted B receives old batches | B stays unrecovered | The sequencer resends what it chooses |
+| 04 | An entry of an adopted tail is retried before publication | No receipt beyond the checkpoint | Slow links widen the interval |
+| 05 | A checkpoint request follows a receipt while a query is in flight | It covers the receipt | Slow links and pollers |
+| 06 | C holds an uncommitted full tile of an old epoch | C never serves it | An isolated sequencer completes a tile |
+| 07 | After sealing, all nodes are restored in turn | The segment survives | |
+| 08 | The lock loses an epoch and repeats its counter | The takeover moves higher | Only the outcome is checked |
+| 09 | A clone of B joins an isolated A | One history | |
+| 10 | A node reports data that no sequencer wrote | No signature | The node refuses another log's files; no forged message |
+| 11 | B and C restart while A runs | Writes resume | |
+| 12 | B returns empty or with a removed ID while C rejoins | Writes resume | |
+| 13 | Cold start attempts overlap | The freshest state wins | Restarts at 12 intervals over slow links |
+| 14 | B restarts when C has been dead for a minute | Writes resume without C | |
+| 15 | The sequencer's clock is a year ahead | No future timestamp | |
+| 16 | Candidates cannot reach each other, or one cannot reach the lock | One stable sequencer | |
+| 17 | The sequencer dies during a write set change | Takeover completes | A set grows from two to three; three delays |
+| 18 | A learner dies, then the others restart | The quorum survives | |
+| 19 | All nodes are restored by rsync, cp or tar | Nothing is signed, even after `recover` | |

@@ -2,13 +2,13 @@
 
 The manual had these figures until [the run with two billion entries](large-shards-on-machines.md) and [the idle node's changes](idle-cost.md) outdated them.
 For the current idle figures, 30 nodes ran on two cores; of 60, only 52 were ready within the harness's 30 s.
-Those under Reads and Membership bursts use [the machines of the run with 3,000 nodes](../docs/scale.md#from-3-to-1000-machines).
+Those under Reads and Membership bursts use [the machines of the run with 3,000 nodes](early-release-measurements.md#from-3-to-1000-machines).
 
 ## Large trees
 
 Latency, failover time and memory depend little on the size of the tree. Each case ran once, on AMD EPYC virtual machines.
 
-The trees were imported from [a synthetic log](../docs/testing.md#large-trees) whose entries have only **8 bytes**, with one real
+The trees were imported from [a synthetic log](../docs/testing.md#measuring) whose entries have only **8 bytes**, with one real
 certificate in 4,096. They were stored and indexed in three copies. The cluster then received 3,000 real-size submissions/s,
 with a round trip of 2 to 3 ms between nodes.
 
@@ -68,7 +68,7 @@ go run ./cmd/tilelog-harness idle --nodes 60 --base-port 3000 --warm-up 70s --du
 
 This starts `tilelog dev` with 8 empty shards and reads each process's usage from `/proc`. Five nodes, or all three, have the
 `lock` role, and every node has the other roles. Each size ran once, on a quiet virtual machine with 8 AMD EPYC cores and 32 GB.
-CPU varies by about a fifth between runs. [Performance](../docs/performance.md#reference-workload) has the current figure.
+CPU varies by about a fifth between runs. [Performance](../docs/performance.md#one-machine) has the current figure.
 
 ![CPU, memory, traffic and sockets of an idle node against the node count](idle-cost.png)
 

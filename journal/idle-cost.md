@@ -137,3 +137,12 @@ With fewer polls, `TestStandbyReadsLockBeforeDetection` also failed, probably be
 
 The rule on runnable goroutines has no measured gain yet. With 9,000/s offered to five nodes on 2 cores, they returned 1,528 and 1,588 receipts/s with it, and 1,704 and 1,759
 without. It stays because a thread that gets under a third of a core could otherwise never earn a second processor. The one test beside busy loops slowed no variant, so it decided nothing.
+
+## Thirty nodes after the redesign of the write path
+
+`tilelog-harness idle --nodes 30 --warm-up 70s --duration 20s` ran once, with 8 empty shards and no mirror, on two cores with 1% of steal. Each cell has the median and the maximum.
+
+| Nodes | CPU, % of a core | Resident memory, MB | Received, kB/s | Sockets |
+|---|---|---|---|---|
+| 5 with the `lock` role | 2.3, 6.6 | 85, 91 | 27, 135 | 57, 82 |
+| 25 others | 1.0, 2.8 | 61, 68 | 13, 108 | 45, 79 |

@@ -3,7 +3,7 @@
 ## Problem
 
 Sixty nodes had worked ([scale.md](scale.md)). The target was 3,000 on 1,000 machines, with a budget for one run of about half an
-hour. So each limit had to be found by reading, or on 100 machines. [docs/scale.md](../docs/scale.md) has the final
+hour. So each limit had to be found by reading, or on 100 machines. [Another entry](early-release-measurements.md#from-3-to-1000-machines) has the final
 figures and describes the machines. [membership.md](membership.md) covers the table of nodes.
 
 ## Found by reading

@@ -75,9 +75,55 @@ A larger floor was not tried: a fifth of the whole is more than a one-core machi
 Spread over the storage nodes, 33 monitors kept up throughout. The other seven belonged to the client whose list had the destroyed machine. They had 3,039 failed reads and fell behind, probably because that client kept choosing it; no other client had a failure.
 A download uses one connection and got about 10,000 entries/s, less than the log's growth. Whether its round trips or the scheduler limited it was not measured.
 
-[Scale](../docs/scale.md#downloads) has the downloads without submissions. They vary the machines that clients use, not those that hold the data.
+[The last section](#all-results) has the downloads without submissions. They vary the machines that clients use, not those that hold the data.
 
 ## Wrong guesses
 
 - **The copy would take longer than the index.** It ran at nearly twice the estimate, and the index took 72% of the import.
 - **`--shards` also selects what monitors read.** It does not, so the run without a fault had 20 monitors on the large shard. The others used a manifest with one shard.
+
+## All results
+
+A copy took 120 bytes for a minimal entry and 895 for a real-size one, with the index. All 14.5 million receipts were verified. Steal is that of the least and the most affected of the five large machines.
+
+| Case | Result | Receipt p50, p99 ms | Lost s | Steal % |
+|---|---|---|---|---|
+| No fault | | 43, 94 | 0 | 4 to 19 |
+| All page caches are emptied, and 4,000 random old entries of the large shard are resubmitted | Each gets its index: 26 ms at the median, 79 at p99 | 41, 92 | 0 | 4 to 6 |
+| The same for the real-size shard | 22 and 69 ms | 43, 112 | 0 | 3 to 30 |
+| The sequencer is killed, and restarted after 15 s | A write gap of 0.31 s. It serves after 1 s, and has verified its 12 GB after 42 s. | 50, 288 | 0 | 1 to 38 |
+| The sequencer pauses for 8 s | A write gap of 0.90 s | 143, 1,343 | 0.006 | Up to 57 |
+| A storage machine with 16 GB is destroyed, and `node remove` returns 10 s later | Its 1,290 segments have three copies again after another 14 s, | 50, 143 | 0 | 4 to 36 |
+| | and its index partition after 269 s. | 41, 92 | 0 | 3 to 13 |
+| 40 downloads and 40 tailing monitors, [spread over the storage nodes](../docs/capacity.md#large-clusters) | The downloads get 426,000 entries/s, or 2.8 Gbit/s. | 39, 82 | 0 | 1 to 6 |
+
+Lost seconds count the submissions to the running nodes; those that clients sent to the paused node lost 1.85 s more. The five nodes peaked at 830 MiB, and the others at 600.
+
+| 69 machines | 100 million real-size entries | 2 billion minimal entries | Mean steal % |
+|---|---|---|---|
+| Copy: duration; entries/s per node, without the start and the tail | 106 s; 30,000 | 221 s; 155,000 | 12 |
+| Building the index | 28 s | 572 s | 7 |
+| The cutover's checks, before the fence | 10 s | 29 s | |
+| `fsck`: duration; entries/s per node | 59 s; 34,000 | 117 s; 340,000 | 4 |
+
+On one machine, three one-core nodes imported 37,000 real-size entries/s each and verified 40,000, so 23 times the nodes were about 19 times as fast.
+
+On two cores, a node builds its index from generated keys at 2.4 to 4.3 million keys per second, depending on the host's load (`BenchmarkRebuild`, up to 1.2 × 10^9 entries). Among five nodes
+that shared ten cores, it took 10 million keys per second from real segments, and 3 million beside 6,000 submissions/s. A one-core machine of the cluster above reached **only 0.46 million** at 24,000/s, which is about the scheduler's floor.
+
+Without submissions, clients downloaded compressed data tiles from some of its one-core machines for 12 s, over TLS and 8 connections each.
+Each size ran once, with a steal of 18 to 23%. No request failed; the tiles were not verified.
+
+| Machines that clients use | 3 | 6 | 12 | 24 | 48 |
+|---|---|---|---|---|---|
+| Gbit/s | 1.9 | 3.5 | 6.6 | 12.7 | 18.6 |
+| Share of linear growth, % | 100 | 92 | 86 | 83 | **60** |
+
+Each machine sent about 80 MB/s at every size, which its network's tunnel limited. Nearly every tile comes from another node, so the more of the machines serve clients, the more of that rate they need for each other.
+
+At 24,000 submissions/s, [the scheduler](../docs/storage.md#the-scheduler) paces reads. Neither case changed the receipts' p99 by more than 10 ms:
+
+| 40 tailing monitors and 40 downloads use | The monitors | The downloads, entries/s in all |
+|---|---|---|
+| 64 of the 69 `read` nodes | Keep up | 426,000; the slowest has 8,800 |
+| The other 5 | **Get a third of the entries** | 28,000 |

@@ -21,7 +21,7 @@ one has a fix that was not checked here, and one was open at the last run.
 | [Safety](../docs/safety.md#settings-and-time) | Up to f clocks may be wrong. | 14 |
 | [Outside evidence](../docs/outside-evidence.md) | The mirror and the witness are consistent, complete and current, and delay no receipt. | 7, 8, 20, 25 |
 | [Architecture](../docs/architecture.md#placement-of-sequencers), [Monitoring](../docs/monitoring.md#logs) | Sequencers are stable, and a healthy node logs nothing. | 15, 16, 29, 38 |
-| [Scale](../docs/scale.md) | Many small machines work. | 39 to 44 |
+| [Scale](../docs/capacity.md#large-clusters) | Many small machines work. | 39 to 44 |
 
 Imports, freezing, retirement, key rotation, ACME, client limits, an external lock and trees of 10^9 entries are left to the project's [tests](../docs/testing.md).
 

@@ -75,7 +75,7 @@ rejected because disks are untrusted.
 | No `sendfile` | the same | 1,791, 1,514, 1,645 | no: −7% |
 
 System calls are now 60% (`sendfile` 26, writes 15, reading the tile 14, reading the request 5), and the checksum is 6%.
-[Performance under load](../docs/performance-under-load.md) has the current comparison with Skylight.
+[Performance](../docs/performance.md#reads) has the current figures.
 
 ## Compressing a tile once per cluster
 

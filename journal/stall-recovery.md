@@ -2,7 +2,7 @@
 
 **Problem.** p99 should be normal 3 s after a stall. After 8 of 12 storage stalls, the worst of seconds 4 to 8 was 204 to 1,264 ms.
 
-**Result.** It is now [40 to 142 ms](../docs/performance-under-load.md#stalls), which is still above the healthy 80 ms in half of the runs.
+**Result.** It is now 40 to 142 ms, which is still above the healthy 80 ms in half of the runs.
 Part of that difference is a correction of the measurement. The product's share is small, and within the noise of the last comparison.
 
 All runs are `tilelog-harness stress storage-stall` or `lock-stall` on 2-core nodes of one 8-core virtual machine. "Worst" is the worst p99 of

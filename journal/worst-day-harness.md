@@ -92,3 +92,24 @@ On two cores shared with the clients, at 1,000/s before and 600/s with 21b0242. 
 
 One run of `all-fsync` was reported to hang after its result, with its nodes still listed. Six repetitions did not. The search found that the
 supervisor of fsyncs spun once its node had exited, at a higher priority than the nodes that were still exiting. That is fixed, but not shown to be the cause.
+
+## The methods of the faults
+
+Each node, client and HAProxy has its own network namespace. Clients have no delay to any node.
+
+| Fault | Method |
+|---|---|
+| Distance | The harness holds the IP packets between sites, and prints how many it delivered late. TCP's handshakes and congestion control are real. |
+| Packet loss, partitions | nftables drops packets, and TCP retransmits them. A slow machine loses those that it sends, to clients too. With segmentation offload, one packet has up to 64 KiB. |
+| Disk of 100 operations/s | A model: the node's fsyncs wait in one queue, each for 3 operations and one more per 256 KiB written. Reads keep their speed. |
+| A quarter of the CPU time | The process is stopped for 30 ms of every 40. |
+
+Each event prints one line with these figures. Distrust a run that was slow before its event.
+
+| Figure | Meaning |
+|---|---|
+| lost | Lost issuance seconds during and after the fault. Like latency and errors, it omits the submissions that started at the nodes in brackets. With `--haproxy` it omits none. |
+| gap | The longest [write gap](../docs/testing.md#report) |
+| p50/p99, served | Before, during and after the fault. A submission without a receipt has an infinite latency. |
+| normal after | Seconds from the fault's start, and from its end, until every second's p99 is at most twice that before the fault |
+| counts after | Seconds from the fault's end until its nodes count in majorities, or are `serving` if a release lacks `tilelog_shard_member_recovered` |

@@ -70,7 +70,7 @@ Five 4-core nodes on a 32-core machine without AVX-512, at 24,000/s, in three al
 
 ## Why the other rows miss
 
-[The manual](../docs/performance-under-load.md#the-worst-day) has the figures of 9a17c24. Only the first cause was measured.
+[The last section](#all-events-on-one-machine-without-a-mirror) has the figures of 9a17c24. Only the first cause was measured.
 
 | Event | Cause |
 |---|---|
@@ -79,3 +79,27 @@ Five 4-core nodes on a 32-core machine without AVX-512, at 24,000/s, in three al
 | A stall | Probably the 96,000 new connections, with clients that fell behind. On separate machines the goal was met. |
 | fsyncs of 150 ms | The median commit takes 1 s, [mostly in etcd](slow-steps.md), so probably many exceed the window's 1.25 s. |
 | Sixty nodes on 4 cores, half of the goal's | They served 180 to 560/s. Lookups and swaps took 100 to 900 ms, and the pipeline's queue under 100. On 8 cores both this code and 645fc7f had a p99 near 250 ms. |
+
+## All events on one machine, without a mirror
+
+[`tilelog-harness worst-day --short`](../docs/testing.md#the-worst-day) ran five nodes with 4 cores each on one 32-core AMD EPYC machine, in three sites 30 ms apart. They received 24,000 submissions/s over TLS
+without a load balancer or a mirror, beside 40 monitors. Faults lasted up to 11 s. Each row is one run, in which every receipt was verified and the host withheld at most 6% of the time.
+Losses count through the nodes that still worked. A row with * had a client that fell behind, which adds to its loss.
+
+| Event | Lost issuance, s | Write gap, s | p99 during it, ms | Goal |
+|---|---|---|---|---|
+| None | 0 | 0.05 | 189 | Met |
+| The sequencer crashes | 0.003 | 0.75 | 1,056 | Met |
+| It is cut off; inbound only; outbound only; from the lock only | At most 0.001 | 0.81; 0.92; 0.75; 0.85 | 848 to 1,191 | Met |
+| It pauses, behind HAProxy at 12,000/s with 3 cores a node | 0.001 | 0.62 | 628 | Met, with 16 connection errors |
+| Its site is lost, and returns | 0 | 0.87 | 882 | Met |
+| A member is killed, and returns with an old; an empty disk | 0.1; 0 | 0.12 | 1,545; 352 | Met: it counts after 3; 2 s |
+| The sequencer has a slow disk; 5% packet loss | 0.11; 0 | 0.99; 0.08 | 1,964; 331 | Met |
+| It has 15% packet loss*; a quarter of its CPU time* | 1.8; 0.56 | 0.90; 1.12 | Over 2,000 | **Missed**: 0.5 s |
+| Another member has a slow disk; 15% packet loss; a quarter of its CPU time | 0 | Under 0.1 | 250; 236; 193 | Met |
+| Two of three members have slow disks* | 3.4 | 0.79 | Over 2,000 | **Missed**: the one that is alone in its site stays |
+| All nodes stall for 5 s* | 6.6 | 6.1 | | **Missed**: 6 s, and not normal 8 s later |
+| Twice the capacity of five 1-core nodes is offered | | 0.2 | | **Missed**: 81% of the capacity is served, not 90%. Normal 5 s later. |
+| 12,000 old and duplicate certificates a second; 1,000 monitors; 40 downloads | 0 | Under 0.1 | 201; 306; 182 | Met |
+| At 3,000/s, every node has a quarter of its CPU time; 60 nodes share 8 cores | 0 | 0.1 | 345; 250 | Met |
+| At 3,000/s, every fsync takes 150 ms | 0.86 | 0.95 | Over 2,000 | **Missed**: 3,927 refusals |

@@ -14,25 +14,45 @@ type Rule string
 
 // The rules that Verify checks.
 const (
-	RuleReceiptFormat      Rule = "P1/receipt-format"
-	RuleReceiptSignature   Rule = "P1/receipt-signature"
-	RuleReceiptInTree      Rule = "P1/receipt-in-tree"
-	RuleChain              Rule = "P1/chain"
-	RuleIssuer             Rule = "P1/issuer"
-	RuleInvalidAccepted    Rule = "P1/invalid-accepted"
-	RuleTimestamp          Rule = "P1/timestamp"
-	RuleCheckpointFormat   Rule = "P2/checkpoint-signature"
-	RuleConsistency        Rule = "P2/consistency"
-	RuleCheckpointOrder    Rule = "P2/checkpoint-order"
-	RuleTileContent        Rule = "P3/tile-content"
-	RuleTileAvailable      Rule = "P3/published-data-missing"
+	// RuleReceiptFormat requires the log's ID and a leaf_index in each SCT.
+	RuleReceiptFormat Rule = "P1/receipt-format"
+	// RuleReceiptSignature requires a valid signature on each SCT.
+	RuleReceiptSignature Rule = "P1/receipt-signature"
+	// RuleReceiptInTree requires the submitted leaf, with the SCT's timestamp, at that index of the final tree.
+	RuleReceiptInTree Rule = "P1/receipt-in-tree"
+	// RuleChain requires the submitted precertificate and the chain's fingerprints, root included, in the entry.
+	RuleChain Rule = "P1/chain"
+	// RuleIssuer requires that each issuer matches its fingerprint.
+	RuleIssuer Rule = "P1/issuer"
+	// RuleInvalidAccepted forbids status 200 for an invalid submission.
+	RuleInvalidAccepted Rule = "P1/invalid-accepted"
+	// RuleTimestamp forbids a timestamp beyond the client's clock and its tolerance, an entry that is newer
+	// than the final checkpoint, and a checkpoint that is older than its last entry.
+	RuleTimestamp Rule = "P1/timestamp"
+	// RuleCheckpointFormat requires the log's signature on each checkpoint.
+	RuleCheckpointFormat Rule = "P2/checkpoint-signature"
+	// RuleConsistency requires that each checkpoint is a prefix of the final tree.
+	RuleConsistency Rule = "P2/consistency"
+	// RuleCheckpointOrder requires at least the size and timestamp of each checkpoint served before the request.
+	RuleCheckpointOrder Rule = "P2/checkpoint-order"
+	// RuleTileContent requires that each tile that was read equals the final tree's, and that all levels agree.
+	RuleTileContent Rule = "P3/tile-content"
+	// RuleTileAvailable forbids 404 and other final errors for published data.
+	RuleTileAvailable Rule = "P3/published-data-missing"
+	// RuleCheckpointCoverage requires that a checkpoint covers each receipt returned before its request.
 	RuleCheckpointCoverage Rule = "P3/checkpoint-coverage"
-	RuleFinalError         Rule = "P4/final-error"
-	RuleFreeze             Rule = "P4/freeze"
-	RuleRetryAfter         Rule = "P4/retry-after"
-	RuleWriteGap           Rule = "P4/write-gap"
-	RuleIdenticalReceipt   Rule = "P5/identical-receipt"
-	RuleUniqueKey          Rule = "P5/unique-key"
+	// RuleFinalError forbids a final error for a valid submission, and one other than 4xx for an invalid one.
+	RuleFinalError Rule = "P4/final-error"
+	// RuleFreeze forbids 403 shard_frozen if the final tree has that certificate, or a later new one gets a receipt.
+	RuleFreeze Rule = "P4/freeze"
+	// RuleRetryAfter requires Retry-After, in seconds, with each 429 and 503.
+	RuleRetryAfter Rule = "P4/retry-after"
+	// RuleWriteGap limits the duration of each write gap.
+	RuleWriteGap Rule = "P4/write-gap"
+	// RuleIdenticalReceipt requires that all SCTs of one leaf are byte-identical.
+	RuleIdenticalReceipt Rule = "P5/identical-receipt"
+	// RuleUniqueKey forbids a leaf that is in the tree twice.
+	RuleUniqueKey Rule = "P5/unique-key"
 )
 
 const maxExamplesPerRule = 5

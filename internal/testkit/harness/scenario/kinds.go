@@ -17,30 +17,40 @@ import (
 	"navarretrust.example/tilelog/internal/testkit/harness/process"
 )
 
-// Kind names a type of fault. docs/testing.md describes each.
+// Kind names a type of fault. Package inject describes the disk faults, and procedures.go has further kinds.
 type Kind string
 
 // The fault kinds.
 const (
-	Kill             Kind = "kill"
-	CrashLoop        Kind = "crash-loop"
-	Restart          Kind = "restart"
-	Pause            Kind = "pause"
+	Kill Kind = "kill"
+	// CrashLoop sends SIGKILL, and three more during the recovery.
+	CrashLoop Kind = "crash-loop"
+	Restart   Kind = "restart"
+	Pause     Kind = "pause"
+	// Partition makes all of a node's links silently deliver nothing, and PartialPartition one of them.
 	Partition        Kind = "partition"
 	PartialPartition Kind = "partial-partition"
-	OneWayPartition  Kind = "one-way-partition"
-	SlowLink         Kind = "slow-link"
-	Restore          Kind = "restore"
-	BlockRestore     Kind = "block-restore"
-	Wipe             Kind = "wipe"
-	Truncate         Kind = "truncate"
-	BitFlip          Kind = "bit-flip"
-	Clone            Kind = "clone"
-	NewAddress       Kind = "new-address"
-	FileSizeLimit    Kind = "file-size-limit"
-	ClockAhead       Kind = "clock-ahead"
-	ClockBehind      Kind = "clock-behind"
-	ColdStart        Kind = "cold-start"
+	// OneWayPartition blocks inbound or outbound bytes, or connections.
+	OneWayPartition Kind = "one-way-partition"
+	SlowLink        Kind = "slow-link"
+	// Restore rolls a node back by a file copy, and BlockRestore with the original inodes and birth times.
+	Restore      Kind = "restore"
+	BlockRestore Kind = "block-restore"
+	// Wipe deletes a node's files. Truncate and BitFlip damage one of them.
+	Wipe     Kind = "wipe"
+	Truncate Kind = "truncate"
+	BitFlip  Kind = "bit-flip"
+	// Clone starts a copy beside the live node.
+	Clone Kind = "clone"
+	// NewAddress restarts the node on other ports.
+	NewAddress Kind = "new-address"
+	// FileSizeLimit makes the kernel fail every write to a file.
+	FileSizeLimit Kind = "file-size-limit"
+	// ClockAhead and ClockBehind shift the node's clock by Year. TLS keeps the true time.
+	ClockAhead  Kind = "clock-ahead"
+	ClockBehind Kind = "clock-behind"
+	// ColdStart kills all nodes, of which f return rolled back or empty.
+	ColdStart Kind = "cold-start"
 
 	NoSpace    = Kind(inject.NoSpace)
 	IOError    = Kind(inject.IOError)

@@ -14,11 +14,16 @@ import (
 
 // The procedures are the kinds with several steps, which mostly are operator commands.
 const (
-	MoveShard         Kind = "move-shard"
-	Drain             Kind = "drain"
-	Replace           Kind = "replace"
-	Recover           Kind = "recover"
-	RollingRestore    Kind = "rolling-restore"
+	MoveShard Kind = "move-shard"
+	// Drain runs `node drain`, and Replace a wipe and `node remove`. Both end with `node add`.
+	// The first command may be refused without a spare host, or beside another fault.
+	Drain   Kind = "drain"
+	Replace Kind = "replace"
+	// Recover kills all nodes, and resumes the log without one, which later returns rolled back.
+	Recover Kind = "recover"
+	// RollingRestore rolls every node back, each as soon as `node wait` returns for the previous one.
+	RollingRestore Kind = "rolling-restore"
+	// FlappingPartition cuts a node off four times, for up to 15 s each.
 	FlappingPartition Kind = "flapping-partition"
 )
 
