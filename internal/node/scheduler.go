@@ -1,6 +1,7 @@
 package node
 
 import (
+	"runtime"
 	"time"
 
 	"navarretrust.example/tilelog/internal/base/scheduler"
@@ -16,6 +17,7 @@ func (n *node) openScheduler(c *components) error {
 	treeSizes := map[ct.ShardName]ct.TreeSize{}
 	c.scheduler = scheduler.New(scheduler.Options{
 		MeasureProcessorDelay: scheduler.NewProcessorMeter(),
+		ProcessorCount:        runtime.GOMAXPROCS(0),
 		GetRoundTrip:          c.pool.GetDistance,
 		CountNewEntries: func() (entryCount uint64) {
 			for _, log := range n.getFile().Logs {

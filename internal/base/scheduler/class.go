@@ -23,15 +23,22 @@ const (
 	classCount
 )
 
+const (
+	// guaranteedMonitors can follow the log however late the receipts are.
+	guaranteedMonitors = 40
+	// maxMonitorsByProcessors is a node's share in a cluster of five. More could fill its link.
+	maxMonitorsByProcessors = guaranteedMonitors / 5
+)
+
 // A class's floor is growthMultiple times the growth of all shards, and at least minimumRate.
 // Both are in entries per second.
 var classes = [classCount]struct {
 	name                        string
 	growthMultiple, minimumRate float64
 }{
-	// Forty monitors read at 1.5 times the growth, as Chrome requires, and a quarter more covers
-	// their hash tiles and partial tiles. The read nodes divide this multiple.
-	Reads: {"reads", 40 * 1.5 * 1.25, 16_000},
+	// The monitors read at 1.5 times the growth, as Chrome requires, and a quarter more covers
+	// their hash tiles and partial tiles. Each node has a share of this multiple.
+	Reads: {"reads", guaranteedMonitors * 1.5 * 1.25, 16_000},
 	// One node may build a segment and send it twice. The minimum keeps a transfer within its timeout.
 	Sealing:      {"sealing", 8, 64_000},
 	CatchUp:      {"catch_up", 8, 100_000},

@@ -32,6 +32,8 @@ type Options struct {
 	CountNewEntries func() uint64
 	// CountReadNodes returns the number of nodes that share the monitors.
 	CountReadNodes func() int
+	// ProcessorCount is the number of this node's processors, or zero if it is unknown.
+	ProcessorCount int
 	// GetRoundTrip returns the distance to the other nodes.
 	GetRoundTrip func() time.Duration
 	// MeasureProcessorDelay returns a receipt's mean wait for processors since its previous call.
@@ -175,7 +177,14 @@ func (s *Scheduler) computeSpeedFactor(elapsed time.Duration) float64 {
 func (s *Scheduler) computeFloor(class Class) float64 {
 	floor := classes[class].growthMultiple * s.growth.rate
 	if class == Reads && s.options.CountReadNodes != nil {
-		floor /= float64(max(1, s.options.CountReadNodes()))
+		floor *= s.computeMonitorShare()
 	}
 	return max(floor, classes[class].minimumRate)
+}
+
+// computeMonitorShare returns this node's part of the floor of Reads. Clients may use only a few nodes
+// of a large cluster, so the part is at least one monitor for each processor, up to maxMonitorsByProcessors.
+func (s *Scheduler) computeMonitorShare() float64 {
+	equalShare := 1 / float64(max(1, s.options.CountReadNodes()))
+	return max(equalShare, float64(min(s.options.ProcessorCount, maxMonitorsByProcessors))/guaranteedMonitors)
 }

@@ -172,6 +172,26 @@ func TestMonitorsShareTheFloorEqually(t *testing.T) {
 	}
 }
 
+// See journal/large-shard-goals.md.
+func TestMonitorsKeepUpOnFewNodesOfALargeCluster(t *testing.T) {
+	const growthRate = 24_000
+	for _, test := range []struct{ readNodeCount, processorCount, expectedMonitorCount int }{
+		{69, 8, 8}, {1000, 1, 1}, {69, 64, 8}, {5, 1, 8}, {2, 64, 20},
+	} {
+		runModel(t, growthRate, test.readNodeCount, func(t *testing.T, m *model) {
+			m.options.ProcessorCount = test.processorCount
+			m.startPeriodic(func() { m.RecordQueueDelay(time.Second) })
+			var counters []*atomic.Int64
+			for range test.expectedMonitorCount {
+				counters = append(counters, m.startClient(Reads, 1, negligibleCost))
+			}
+			for _, rate := range measureRates(counters...) {
+				require.InEpsilon(t, 1.5*1.25*growthRate, rate, 0.05, "%+v", test)
+			}
+		})
+	}
+}
+
 func TestTimeoutsCostAClientNoTurns(t *testing.T) {
 	runModel(t, 3000, 5, func(t *testing.T, m *model) {
 		m.startPeriodic(func() { m.RecordQueueDelay(time.Second) })
