@@ -18,6 +18,7 @@ func (options *Options) AddTrafficFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&options.InvalidShare, "invalid-share", 0, "fraction of submissions with a bad signature or truncated DER")
 	flags.IntVar(&options.TailingMonitors, "tailing-monitors", options.TailingMonitors, "monitors that download new entries")
 	flags.IntVar(&options.BulkMonitors, "bulk-monitors", 0, "monitors that download a whole shard repeatedly, from different offsets")
+	flags.IntVar(&options.BulkConnections, "bulk-connections", options.BulkConnections, "concurrent requests of each bulk monitor")
 	flags.Float64Var(&options.BulkRate, "bulk-rate", 0, "entries per second of each bulk monitor; 0 is unlimited")
 	flags.IntVar(&options.Pollers, "pollers", options.Pollers, "clients that read only checkpoints")
 	flags.DurationVar(&options.PollInterval, "poll-interval", options.PollInterval, "period of tailing monitors and pollers")

@@ -43,6 +43,7 @@ func TestCorrectLogPassesOverTLS(t *testing.T) {
 	writerRecord := f.options.RecordFile
 	f.options.RecordFile += "-readers"
 	f.options.Connections, f.options.Rate, f.options.Duration = 0, 0, 5*time.Second
+	f.options.BulkConnections = 3
 	f.options.BulkMonitors, f.options.BulkRate, f.options.StalledConnections = 2, 256, 2*stallPatternCount
 	readers := f.runLoad()
 	if bulk := readers.Readers[readerBulk]; bulk.Entries == 0 || bulk.MinEntriesPerSecond > 2*256 || readers.StalledConnectionsOpened == 0 {

@@ -80,16 +80,22 @@ func (r *reader) followTail(ctx context.Context, phase float64) {
 
 // readNewTiles reads over more connections when there are many tiles. Over one, round trips would limit a monitor to less than a busy log's rate.
 func (r *reader) readNewTiles(ctx context.Context, tiles []tlog.Tile) {
-	workers := slices.Repeat([]reader{*r}, min(1+len(tiles)/tilesPerConnection, maxMonitorConnections))
+	connectionCount := min(1+len(tiles)/tilesPerConnection, maxMonitorConnections)
+	r.runWorkers(connectionCount, func(worker *reader, workerIndex int) {
+		for index := workerIndex; index < len(tiles); index += connectionCount {
+			worker.readTile(ctx, tiles[index])
+		}
+	})
+}
+
+// runWorkers calls read concurrently on workerCount copies of r, and adds their entries to r.
+func (r *reader) runWorkers(workerCount int, read func(worker *reader, workerIndex int)) {
+	workers := slices.Repeat([]reader{*r}, workerCount)
 	var group sync.WaitGroup
 	for i := range workers {
 		workers[i].entryCount = 0
 		workers[i].retryTimes = maps.Clone(r.retryTimes)
-		group.Go(func() {
-			for index := i; index < len(tiles); index += len(workers) {
-				workers[i].readTile(ctx, tiles[index])
-			}
-		})
+		group.Go(func() { read(&workers[i], i) })
 	}
 	group.Wait()
 	for _, worker := range workers {
@@ -112,9 +118,12 @@ func (r *reader) downloadRepeatedly(ctx context.Context, phase float64) {
 			r.waitBeforeRetry(ctx)
 		}
 		first := int64(phase*float64(tileCount)) + int64(r.options.Seed&math.MaxInt32)
-		for i := int64(0); i < tileCount && wait.Sleep(ctx, limiter.Reserve().Delay()); i++ {
-			r.readTile(ctx, tlog.Tile{H: history.TileHeight, N: (first + i) % tileCount, W: history.TileWidth})
-		}
+		connectionCount := r.options.BulkConnections
+		r.runWorkers(connectionCount, func(worker *reader, workerIndex int) {
+			for i := int64(workerIndex); i < tileCount && wait.Sleep(ctx, limiter.Reserve().Delay()); i += int64(connectionCount) {
+				worker.readTile(ctx, tlog.Tile{H: history.TileHeight, N: (first + i) % tileCount, W: history.TileWidth})
+			}
+		})
 	}
 }
 

@@ -56,6 +56,8 @@ type Options struct {
 	TailingMonitors, BulkMonitors, Pollers int
 	// PollInterval is the period of tailing monitors and pollers.
 	PollInterval time.Duration
+	// BulkConnections is the number of concurrent requests of each bulk monitor. One connection reads 256 entries in two round trips.
+	BulkConnections int
 	// BulkRate limits each bulk monitor, in entries per second. Zero means no limit.
 	BulkRate float64
 	// ProbeRate limits, per second, the checkpoint reads that directly follow
@@ -103,6 +105,7 @@ func DefaultOptions() Options {
 		SizeOptions:         SizeOptions{LeafPaddingBytes: 60_000},
 		DuplicateShare:      0.05,
 		TailingMonitors:     2,
+		BulkConnections:     1,
 		Pollers:             2,
 		PollInterval:        time.Second,
 		ProbeRate:           50,
@@ -157,6 +160,7 @@ func (options *Options) checkRanges() error {
 		{"duplicate share plus invalid share", options.DuplicateShare + options.InvalidShare, 0, 1},
 		{"tailing monitors", float64(options.TailingMonitors), 0, 1e5},
 		{"bulk monitors", float64(options.BulkMonitors), 0, 1e5},
+		{"bulk connections", float64(options.BulkConnections), 1, 1e3},
 		{"pollers", float64(options.Pollers), 0, 1e5},
 		{"stalled connections", float64(options.StalledConnections), 0, 1e5},
 		{"bulk rate", options.BulkRate, 0, 1e9},
