@@ -11,6 +11,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"navarretrust.example/tilelog/internal/base/hedge"
@@ -79,9 +80,10 @@ type Finding struct {
 
 // Monitor is one node's view of itself and of the nodes that it calls. It is safe for concurrent use.
 type Monitor struct {
-	self        topology.NodeName
-	now         func() time.Time
-	hedgeDelays [kindCount]hedge.DelayEstimator
+	self          topology.NodeName
+	now           func() time.Time
+	hedgeDelays   [kindCount]hedge.DelayEstimator
+	minHedgeDelay atomic.Int64
 
 	mutex        sync.Mutex
 	periodNumber int

@@ -49,7 +49,12 @@ func (m *Monitor) SortSources(kind Kind, names []topology.NodeName) []topology.N
 }
 
 // GetHedgeDelay returns how long a call of kind waits for one source before it asks the next as well.
-func (m *Monitor) GetHedgeDelay(kind Kind) time.Duration { return m.hedgeDelays[kind].GetDelay() }
+func (m *Monitor) GetHedgeDelay(kind Kind) time.Duration {
+	return max(m.hedgeDelays[kind].GetDelay(), time.Duration(m.minHedgeDelay.Load()))
+}
+
+// SetMinHedgeDelay lets a test that counts calls exclude hedging, and so the demotions that follow it.
+func (m *Monitor) SetMinHedgeDelay(delay time.Duration) { m.minHedgeDelay.Store(int64(delay)) }
 
 // MeasureCall runs one attempt of a hedged call, whose ctx ends when another attempt has won. It records
 // a success, and demotes a source that was abandoned after the hedge delay.

@@ -3,7 +3,6 @@ package writeset
 import (
 	"time"
 
-	"navarretrust.example/tilelog/internal/cluster/monitor"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
@@ -13,12 +12,8 @@ func (c *Client) HasCompressed(name ct.ShardName, tile ct.Tile) bool {
 	return isCached
 }
 
-// SetRelayLatency makes the hedge delay of relays that of a mean latency.
-func (c *Client) SetRelayLatency(latency time.Duration) {
-	for range 100 {
-		c.options.Monitor.RecordCall(monitor.Read, "relay", latency)
-	}
-}
+// DisableHedging keeps a slow read from asking a second node, and from demoting the first.
+func (c *Client) DisableHedging() { c.options.Monitor.SetMinHedgeDelay(time.Hour) }
 
 // ListRelays is listRelays.
 var ListRelays = listRelays

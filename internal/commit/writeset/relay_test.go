@@ -66,7 +66,6 @@ func TestFullDataTileIsCompressedByOneMember(t *testing.T) {
 	t.Parallel()
 	cluster := sequencertest.Start(t)
 	reader := publishTiles(t, cluster, 3, func(index int) string { return rand.Text() + string(bytes.Repeat([]byte(strconv.Itoa(index)), 200)) })
-	expected := segment.CompressTile(testutil.Must(reader.WriteSets.ReadTile(t.Context(), shard, firstDataTile)))
 	clients := []*writeset.Client{reader.WriteSets}
 	for _, member := range cluster.Members {
 		testutil.WaitUntil(t, sequencertest.Timeout, "the member knows the write set", func() bool {
@@ -76,7 +75,10 @@ func TestFullDataTileIsCompressedByOneMember(t *testing.T) {
 		clients = append(clients, member.WriteSets)
 	}
 	for _, client := range clients {
-		client.SetRelayLatency(time.Minute)
+		client.DisableHedging()
+	}
+	expected := segment.CompressTile(testutil.Must(reader.WriteSets.ReadTile(t.Context(), shard, firstDataTile)))
+	for _, client := range clients {
 		require.Equal(t, expected, testutil.Must(client.ReadTilePage(t.Context(), shard, firstDataTile, 0)).Content)
 	}
 	var compressors []topology.NodeName
