@@ -40,3 +40,24 @@ The first guess for the worst cases was a slow PUT, and the hedge did nothing fo
 
 - If the ring's last object was the hint itself, and had been sent beside its parent, the search lacked that parent. It then read all 256 keys, which took 0.8 s. The window now starts three objects earlier.
 - An early fence sent no heartbeat until it had looked at the lock's answer, which it now did only after the ring's claim. The next standby then superseded it.
+
+## Large objects
+
+At 24,000/s a receipt took 0.41 s on real processes, so 10,000 connections were always busy, and their answers came in bursts of 4,800. The interval is now 100 ms once 512 KiB wait.
+Those five further PUTs a second are few beside the 190 of the tiles. Its gain by itself is the simulated 50 ms of the first table; it was not measured alone on real processes.
+
+## How long a node holds a submission
+
+A synchronous failover takes about 0.5 s longer, and its slowest receipts came close to the 1.5 s after which a node answered 503. The [load model](admission.md) gives the
+lost issuance seconds at 24,000/s on four nodes, for a commit latency of 330 and of 450 ms:
+
+| Hold; latency that counts as a queue | Outage of 1.1 s | 1.3 s | 1.5 s | Other scenarios |
+|---|---|---|---|---|
+| 1.5 s; 1.25 s | 0, 0.06 | 0.15, 0.29 | 0.38, 0.58 | Pass |
+| 1.8 s; 1.55 s | 0, 0 | 0, 0 | 0.04, 0.18 | An overload at a latency of 900 ms serves 94.7% instead of 95% |
+| 1.8 s; 1.25 s | | 0, 0 | 0.04, 0.18 | Pass |
+| 1.75 s; 1.5 s | | 0, 0 | 0.10, 0.23 | Pass |
+
+The hold is now **1.75 s, with the old 1.25 s**. That leaves 250 ms of a CA's 2 s for the network and the signature, and 150 ms before HAProxy's long attempt, which is now 1.9 s.
+
+HAProxy keeps its two attempts of 900 ms: the first outlasts 99.9% of the commits, and the second ends after a typical takeover. Its limit of pending submissions rose from 24,000 to 43,000, which a takeover can accumulate.

@@ -25,7 +25,7 @@ func TestHAProxyWaitsForTheRestOfALargeSubmission(t *testing.T) {
 func requirePausedUpload(t *testing.T, headerBytes, bodyBytes int) {
 	firstPartBytes := bodyBytes - 100
 	isForwarded := make(chan struct{}, 1)
-	url := startEditedHAProxy(t, strings.NewReplacer("timeout server 900ms", "timeout server 50ms", "1800ms", "1m", "timeout connect 900ms", "timeout connect 1m"),
+	url := startEditedHAProxy(t, strings.NewReplacer("timeout server 900ms", "timeout server 50ms", "1900ms", "1m", "timeout connect 900ms", "timeout connect 1m"),
 		func(_ http.ResponseWriter, request *http.Request) {
 			if request.Method == http.MethodPost {
 				isForwarded <- struct{}{}

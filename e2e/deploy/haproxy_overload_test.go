@@ -87,7 +87,7 @@ func TestHAProxyShedsLoadAfterResponseTimeout(t *testing.T) {
 	const rule = "    # A frozen node is out"
 	for name, backlogLimit := range map[string]string{"with retries": "(txn.backlog_limit) gt 2000", "without retries in a backlog": "(txn.backlog_limit) gt 0"} {
 		t.Run(name, func(t *testing.T) {
-			edits := []string{"gt 500", "gt 0", "is_large_flow has_backlog", "has_backlog", "(txn.backlog_limit) gt 0", backlogLimit, "1800ms", "1m", rule, "    http-request set-timeout server 50ms if { query -m str silent }\n" + rule}
+			edits := []string{"gt 500", "gt 0", "is_large_flow has_backlog", "has_backlog", "(txn.backlog_limit) gt 0", backlogLimit, "1900ms", "1m", rule, "    http-request set-timeout server 50ms if { query -m str silent }\n" + rule}
 			require.Equal(t, smallFlowCount, countForwardedRequests(t, edits, func(url string) {
 				require.Equal(t, "unavailable: no node answered in time\n", fetchText(t, http.MethodPost, url+"?silent", "{}"))
 			}))

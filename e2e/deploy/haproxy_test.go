@@ -238,7 +238,7 @@ func TestHAProxyMakesOneLongAttemptDuringBacklog(t *testing.T) {
 	url := startEditedHAProxy(t, strings.NewReplacer("sc0_conn_cur gt 16", "sc0_conn_cur gt 0"), serve, serve, serve)
 	start := time.Now()
 	require.Equal(t, "unavailable: no node answered in time\n", fetchText(t, http.MethodPost, url+"/shard/ct/v1/add-pre-chain", "{}"))
-	require.Greater(t, time.Since(start), 1500*time.Millisecond, "a node holds a request for up to 1.5 s")
+	require.Greater(t, time.Since(start), 1750*time.Millisecond, "a node holds a request for up to 1.75 s")
 	require.EqualValues(t, 1, attemptCount.Load())
 }
 

@@ -5,7 +5,7 @@ import "time"
 // HoldTimeout bounds a request's waits for other nodes and for disks, including retries
 // across a takeover. With the signing of a receipt it stays under 2 s, after which a CA
 // has chosen another log.
-const HoldTimeout = 1500 * time.Millisecond
+const HoldTimeout = 1750 * time.Millisecond
 
 // Timing has the times of one public request.
 type Timing struct {

@@ -9,7 +9,7 @@ const (
 	// targetQueueDelay is the backlog that an overloaded commit path keeps. It exceeds the pauses of a contended host.
 	targetQueueDelay = 250 * time.Millisecond
 	// Latency above maxCommitLatency counts as queue delay, because it may be a queue that no node measures.
-	maxCommitLatency = HoldTimeout - 250*time.Millisecond
+	maxCommitLatency = HoldTimeout - 500*time.Millisecond
 	// limitLifetime is how long a limit lasts once no commit exceeds the target and no entry needs the last credit.
 	limitLifetime = 2 * time.Second
 	// sizeSlack lets a node whose load is small keep a size above the number of its entries in flight.

@@ -3,6 +3,7 @@ package load
 import (
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -49,9 +50,24 @@ func (b *backoff) recordFailure(failed *history.Event) time.Duration {
 type retryPolicy struct {
 	endpoint, endpointCount   int
 	transportErrors, refusals int
+	// order is nil until the first change of the endpoint.
+	order []int
 	// sharedBackoff is that of the submission's CA instance. Without one, ownBackoff applies.
 	sharedBackoff *backoff
 	ownBackoff    backoff
+}
+
+// selectNextEndpoint lets a CA instance visit all endpoints in a random order, as in a DNS answer. A fixed
+// order would send all of a failed endpoint's load to one other.
+func (policy *retryPolicy) selectNextEndpoint() {
+	if policy.sharedBackoff == nil {
+		policy.endpoint = (policy.endpoint + 1) % policy.endpointCount
+		return
+	}
+	if policy.order == nil {
+		policy.order = rand.Perm(policy.endpointCount)
+	}
+	policy.endpoint = policy.order[(slices.Index(policy.order, policy.endpoint)+1)%policy.endpointCount]
 }
 
 // planRetry selects the endpoint of the next attempt and returns the delay before it.
@@ -64,7 +80,7 @@ func (policy *retryPolicy) planRetry(failed *history.Event) time.Duration {
 	// The first refusal is retried on the same endpoint, so that an endpoint's
 	// lost issuance does not depend on whether the next one has failed.
 	if failed.Status == 0 || policy.refusals > 1 {
-		policy.endpoint = (policy.endpoint + 1) % policy.endpointCount
+		policy.selectNextEndpoint()
 	}
 	if policy.sharedBackoff != nil {
 		// net.Dialer tries each address of a name. Every other error reaches the CA's client.

@@ -3,6 +3,7 @@ package machine
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
@@ -106,6 +107,10 @@ func (s *shard) checkRingMayResume(membership protocol.Membership) error {
 		return access.refusal
 	case !access.majorityTime.IsZero() && now.Sub(access.majorityTime) >= absentMemberTimeout:
 		return nil
+	}
+	if s.mirror.Ring != nil && s.latestHead.Mirror.Mode == protocol.Synchronous && membership.HasMajority(s.hasReport) {
+		return verdict.NewRefusal(verdict.ReasonAwaitingMembers, "waiting up to %v for %v; the majority then resumes from the mirror",
+			absentMemberTimeout, slices.DeleteFunc(membership.Members(), s.hasReport))
 	}
 	return verdict.NewQuorumRefusal(membership, s.hasReport)
 }

@@ -11,6 +11,8 @@ import (
 
 // The reasons of the synchronous mode.
 const (
+	// ReasonAwaitingMembers ends by itself within seconds.
+	ReasonAwaitingMembers Reason = "awaiting_members"
 	// ReasonRingNotConfigured means that this node's file names no mirror, or another one than the shard's.
 	ReasonRingNotConfigured Reason = "ring_not_configured"
 	// ReasonRingAhead means that the disks lack a head of the ring, and the ring alone is no basis for resuming.
