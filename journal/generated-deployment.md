@@ -48,7 +48,8 @@ With `-rotation-steps prepare,switch,finish`, six nodes, HAProxy and 100 submiss
 | Each of three steps of a CA rotation, the first with a change of the mirror's mode | 6 | 18 to 20 s |
 | Replace a volume | 1 | 4 s |
 
-All 6,929 submissions got a receipt at their first attempt, with p99 213 ms, and the record verified. The longest write gap was 0.36 s. CI runs only the first rotation step, to save 40 s.
+All 6,929 submissions got a receipt at their first attempt, with p99 213 ms, and the record verified. The longest write gap was 0.36 s. CI runs only the first rotation step, to save 40 s;
+three such runs took 42 to 43 s each, with 2,884 to 3,117 submissions and no failed attempt.
 
 ## At most 64 hosts with log keys
 
@@ -70,3 +71,4 @@ At 200 submissions/s for 40 s on three cores, `apply` restarted all five nodes, 
 | Run | Receipts | Failed attempts | Lost issuance | Longest write gap | Record |
 |---|---|---|---|---|---|
 | Beside another test suite on the same cores | 8,186 of 8,186 | 67 | 0.28 s | 1.26 s | verified |
+| Alone | 8,005 of 8,005 | 3 | 0 | 1.13 s | verified |

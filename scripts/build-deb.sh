@@ -13,7 +13,7 @@ install -D "$binary" "$root/usr/bin/tilelog"
 install -D -m 644 -t "$root/lib/systemd/system" deploy/tilelog.service
 install -D -t "$root/DEBIAN" deploy/debian/{postinst,prerm}
 install -D -m 644 LICENSE "$root/usr/share/doc/tilelog/copyright"
-cp -r --parents README.md CHANGELOG.md docs deploy/{nginx-cache.conf,prometheus.yml,alerts.yml,grafana-dashboard.json} "$root/usr/share/doc/tilelog"
+cp -r --parents README.md CHANGELOG.md docs deploy/{haproxy.cfg,nginx-cache.conf,prometheus.yml,alerts.yml,grafana-dashboard.json} "$root/usr/share/doc/tilelog"
 
 version=$(go version -m "$binary" | awk '$1 == "mod" { print $3 }' | sed 's/(devel)/0-devel/; s/^v//; s/-/~/g')
 architecture=$(go version -m "$binary" | sed -n 's/.*GOARCH=//p')
