@@ -23,7 +23,10 @@ func TestStatusNamesFullDiskOfAnotherNode(t *testing.T) {
 	require.Regexp(t, `node `+full.Name+` does not answer at \S+ and last reported that it waits for a working disk`, strings.Join(strings.Fields(output), " "))
 
 	require.NoError(t, full.SetFaults(inject.Faults{}))
-	output, err = cluster.runOperator(2*time.Minute, "status", "--wait", "1m", "--json")
+	// The output of the wait also has the problems that preceded the recovery.
+	_, err = cluster.runOperator(2*time.Minute, "status", "--wait", "1m")
+	require.NoError(t, err)
+	output, err = cluster.runOperator(time.Minute, "status", "--json")
 	require.NoError(t, err)
 	require.NotContains(t, output, "a working disk")
 }

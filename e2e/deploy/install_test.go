@@ -127,8 +127,18 @@ func TestRollingUpgrade(t *testing.T) {
 	requireProgram(t, "haproxy")
 	previousBinary := installRevision(t, *previousRevision, "v0.0.1")
 	require.Contains(t, runProgram(t, "", previousBinary, "version"), "tilelog v0.0.1 ")
+	for name, hasMirror := range map[string]bool{"without a mirror": false, "with a mirror": true} {
+		t.Run(name, func(t *testing.T) { testRollingUpgrade(t, previousBinary, hasMirror) })
+	}
+}
+
+func testRollingUpgrade(t *testing.T, previousBinary string, hasMirror bool) {
 	dev := startDev(t, previousBinary)
-	addMirror(t, dev)
+	synchronousGauge := "0"
+	if hasMirror {
+		addMirror(t, dev)
+		synchronousGauge = "1"
+	}
 	_, err := dev.StartHAProxy(t.Context(), false)
 	require.NoError(t, err)
 	traffic, err := dev.StartLoad(t.Context(), harness.NewLoadOptions(3*submissionRate))
@@ -137,7 +147,7 @@ func TestRollingUpgrade(t *testing.T) {
 	binary := binaries[harness.Tilelog]
 	version := findCaptures(t, `^tilelog (\S+)`, runProgram(t, "", binary, "version"))[0]
 	for index, node := range dev.Nodes {
-		if index == len(dev.Nodes)-1 {
+		if hasMirror && index == len(dev.Nodes)-1 {
 			requireAsynchronousMajority(t, dev, node)
 		}
 		require.NoError(t, node.Stop(t.Context()))
@@ -148,7 +158,7 @@ func TestRollingUpgrade(t *testing.T) {
 	}
 
 	for _, log := range dev.Target.Logs {
-		waitForMetrics(t, dev.Cluster, dev.Nodes[0], `tilelog_shard_synchronous{shard="`+log.Name+`"} 1`)
+		waitForMetrics(t, dev.Cluster, dev.Nodes[0], `tilelog_shard_synchronous{shard="`+log.Name+`"} `+synchronousGauge)
 	}
 
 	report, err := traffic.Stop()

@@ -101,7 +101,7 @@ func TestStatusNamesCauseEffectAndNextStep(t *testing.T) {
 	page.waitForText("#health", "^healthy$")
 	successor := cluster.Exclude(findSequencer(t, cluster.Nodes))[0]
 	runCommand("shard", "move", shard, successor.Name)
-	page.waitForText("#moves", shard+`[^\t]*\t[^\t]+ → [^\t]*`+successor.Name)
+	page.waitForText("#moves", shard+`(, \w+)?\tn\d(, n\d)? → (n\d, )?`+successor.Name)
 
 	options := harness.NewLoadOptions(submissionRate)
 	options.Duration, options.InvalidShare = 2*time.Second, 0.75
