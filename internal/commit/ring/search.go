@@ -59,6 +59,8 @@ type search struct {
 	// step counts the starts and ends of reads.
 	step, activeCount, windowCount int
 	isExhaustive                   bool
+	// requestCount is the number of requests in flight, including the repeated ones.
+	requestCount int
 
 	lastAnswerTime time.Time
 	lastError      error
@@ -71,7 +73,9 @@ func sendHedged[Value any](s *search, copyCount int, send func(func(Value, error
 		if isAnswered || s.callback == nil {
 			return
 		}
+		s.requestCount++
 		send(func(value Value, err error) {
+			s.requestCount--
 			if isAnswered || s.callback == nil {
 				return
 			}
@@ -86,9 +90,19 @@ func sendHedged[Value any](s *search, copyCount int, send func(func(Value, error
 	for range copyCount {
 		sendAttempt()
 	}
-	for i := range maxReadAttempts - copyCount {
-		s.ring.env.After(hedgeDelay*time.Duration(i+1), sendAttempt)
+	// Reads that wait behind each other are not repeated, which would multiply the load of a saturated service.
+	remainingCount := maxReadAttempts - copyCount
+	var repeatAttempt func()
+	repeatAttempt = func() {
+		if s.requestCount < maxParallelRequests {
+			remainingCount--
+			sendAttempt()
+		}
+		if remainingCount > 0 && !isAnswered && s.callback != nil {
+			s.ring.env.After(hedgeDelay, repeatAttempt)
+		}
 	}
+	s.ring.env.After(hedgeDelay, repeatAttempt)
 }
 
 func (s *search) readSlot(slot, maxBytes, copyCount int) {

@@ -26,6 +26,17 @@ func TestHintSavesRoundTrips(t *testing.T) {
 	require.Equal(t, ring.FindRequestCount, f.bucket.GetCount+f.bucket.ListCount)
 }
 
+func TestSearchOfEveryKeyRepeatsNoReadOnASlowService(t *testing.T) {
+	f := newFixture(t, 1, 0, 0)
+	writer := f.takeOver()
+	writer.commitCovered(300)
+	f.network.MedianLatency, f.network.P99Latency = 2*time.Second, 2*time.Second
+	f.bucket.GetCount = 0
+	require.Equal(t, writer.getNumber(), f.find(0).Number)
+	f.runFor(ring.AnswerTimeout)
+	require.Equal(t, 256, f.bucket.GetCount)
+}
+
 // BenchmarkTakeover reports simulated time, with requests whose median is 100 ms and whose p99 is 400 ms.
 func BenchmarkTakeover(b *testing.B) {
 	f := newFixture(b, 1, 0, 0)
