@@ -82,7 +82,8 @@ func (s *shard) checkRingConfigured(head protocol.Head) error {
 		return nil
 	}
 	return verdict.NewRefusal(verdict.ReasonRingNotConfigured, "the shard's commits wait for a bucket and prefix that the file of node %s does not name; "+
-		"restore outside_evidence.mirror and run `tilelog apply`, or run `tilelog mirror detach`", s.machine.Name)
+		"if the data directories were restored from before a change of the mirror, keep the files and run `tilelog recover --from-mirror`; "+
+		"otherwise restore outside_evidence.mirror and run `tilelog apply`, or run `tilelog mirror detach`", s.machine.Name)
 }
 
 func (s *shard) hasReport(member topology.NodeName) bool {

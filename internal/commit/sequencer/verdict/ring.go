@@ -128,10 +128,16 @@ func (f RingFacts) CheckDiskHead(head protocol.Head) error {
 	if !last.Exists() || head.Epoch.Counter > last.Epoch.Counter || head.Epoch == last.Epoch && f.extendsRing(head) {
 		return nil
 	}
-	cause := "the shard has left the synchronous mode"
-	if IsOpen(f.Ring) {
-		cause = "the bucket may have been restored: " + f.FindRestoreEvidence()
+	const restoreAdvice = "Bring back the members' latest data directories"
+	var explanation string
+	switch {
+	case f.IsResumable():
+		explanation = "the bucket answers, so keep it. If the shard does not resume from it, run `tilelog recover --from-mirror`"
+	case IsOpen(f.Ring):
+		explanation = "the ring cannot replace the tail, because the bucket may have been restored: " + f.FindRestoreEvidence() + ". " + restoreAdvice
+	default:
+		explanation = "the ring cannot replace the tail, because the shard has left the synchronous mode. " + restoreAdvice
 	}
-	return NewHalt(ReasonRingAhead, "the ring's head has tree size %d from epoch %d, and the latest tail only %d from epoch %d; the ring cannot replace the tail, because %s. "+
-		"Bring back the members' latest data directories", last.Size, last.Epoch.Counter, head.Size, head.Epoch.Counter, cause)
+	return NewHalt(ReasonRingAhead, "the ring's head has tree size %d from epoch %d, and the latest tail only %d from epoch %d; %s",
+		last.Size, last.Epoch.Counter, head.Size, head.Epoch.Counter, explanation)
 }
