@@ -64,3 +64,7 @@ Each column is one run. Receipts were verified unless stated. **The hosts were c
 Two guesses were wrong. A higher memory limit did not help. Making the sequencer a member saves one of its three copies, but was slower, although the hosts withheld more from the members in that run.
 
 The load generator found that Linux stalls new sockets while it doubles a process's descriptor table. A node probably has the same stall in its first burst of connections; that was not measured.
+
+## With members that exchange fragments
+
+**Question.** With a bandwidth limit on one machine, sending each batch as fragments nearly doubles the highest rate. Does that carry over to twenty 4-core machines, and do they reach 100,000/s, also with a synchronous mirror?
