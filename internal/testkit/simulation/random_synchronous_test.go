@@ -81,21 +81,25 @@ func (i *injector) allowBucketRestores() {
 	i.faults = append(i.faults, restore, restore)
 }
 
-func runSynchronousSeed(seed uint64) *world {
+func newSynchronousInjector(seed uint64, allowFaults func(*injector)) *injector {
 	w := newSeedWorld(seed)
-	defer w.close()
 	w.limits.Ring = ring.Options{SlotCount: drawElement(w, []int{6, 16}), MinInterval: drawElement(w, []time.Duration{5 * time.Millisecond, 0})}
 	w.createSynchronousShard()
 	i := newInjector(w)
 	i.isPastF, i.hasElections = false, w.drawChance(0.3)
-	synchronousFaultModels[seed%uint64(len(synchronousFaultModels))](i)
+	allowFaults(i)
 	i.faults = append(i.faults, drawElement(w, bucketFaults))
 	network := w.getRingNetwork()
 	network.MedianLatency = drawElement(w, []time.Duration{2 * time.Millisecond, 100 * time.Millisecond})
 	network.P99Latency, network.MaxDelay = 4*network.MedianLatency, 8*time.Second
 	network.LossChance, network.DelayChance = drawElement(w, []float64{0, 0.01, 0.1}), drawElement(w, []float64{0, 0.01, 0.1})
 	w.getRingBucket(shardName).LimitsWrites = w.drawChance(0.5)
-	i.runFaults(drawElement(w, []time.Duration{6 * time.Second, 16 * time.Second}))
+	return i
+}
+
+// expectSynchronousRecovery follows heal, and runs the commands that the status asks for.
+func (i *injector) expectSynchronousRecovery() {
+	w, network := i.world, i.getRingNetwork()
 	network.LossChance, network.DelayChance = 0, 0
 	if !w.obtainReceipts(1, 10*time.Second) && (w.hasReason(verdict.ReasonMembersEmpty) || w.hasReason(verdict.ReasonRebuiltElsewhere)) {
 		for index := range w.nodes {
@@ -112,8 +116,40 @@ func runSynchronousSeed(seed uint64) *world {
 	}
 	w.checker.allowsStaleReads = false // The clones have ended.
 	w.checker.checkProgress()
-	return w
 }
+
+func runSynchronousSeed(seed uint64) *world {
+	i := newSynchronousInjector(seed, synchronousFaultModels[seed%uint64(len(synchronousFaultModels))])
+	defer i.close()
+	i.runFaults(drawElement(i.world, []time.Duration{6 * time.Second, 16 * time.Second}))
+	i.expectSynchronousRecovery()
+	return i.world
+}
+
+// runMemorySeed returns every machine, with its memory and its requests in flight, to a random instant.
+func runMemorySeed(seed uint64) *world {
+	startSnapshot := func() *injector {
+		i := newSynchronousInjector(seed, (*injector).allowAnyStaleDisks)
+		i.scheduleFaults(12 * time.Second)
+		i.runFor(time.Duration(i.random.Int64N(int64(6 * time.Second))))
+		return i
+	}
+	restored, original := startSnapshot(), startSnapshot()
+	defer restored.close()
+	original.runFor(time.Duration(original.random.Int64N(int64(drawElement(original.world, []time.Duration{time.Second, 6 * time.Second})))))
+	original.close()
+	restored.adoptHistory(original.world)
+	// Otherwise no clock shows the restore, and the nonces repeat at first.
+	if gap := original.elapsed - restored.elapsed; gap > time.Second {
+		restored.pause(gap, restored.hosts...)
+	}
+	restored.runFor(12*time.Second - restored.elapsed + time.Second)
+	restored.heal()
+	restored.expectSynchronousRecovery()
+	return restored.world
+}
+
+func TestRandomRestoresWithMemory(t *testing.T) { runSeeds(t, *memorySeedCount, runMemorySeed) }
 
 func TestRandomSynchronousFaults(t *testing.T) {
 	runSeeds(t, *synchronousSeedCount, runSynchronousSeed)

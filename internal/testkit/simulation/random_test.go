@@ -19,6 +19,7 @@ var (
 	operationSeedCount            = flag.Uint64("operation-seeds", 500, "number of seeds of TestRandomOperations; a tenth with -short")
 	synchronousSeedCount          = flag.Uint64("synchronous-seeds", 900, "number of seeds of TestRandomSynchronousFaults; a tenth with -short")
 	synchronousOperationSeedCount = flag.Uint64("synchronous-operation-seeds", 240, "number of seeds of TestRandomSynchronousOperations; a tenth with -short")
+	memorySeedCount               = flag.Uint64("memory-seeds", 160, "number of seeds of TestRandomRestoresWithMemory; a tenth with -short")
 	maxFailureCount               = flag.Int64("max-failures", 5, "number of failed seeds after which a test starts no further seed")
 )
 
@@ -57,6 +58,12 @@ func runSeed(seed uint64) *world {
 
 // runFaults injects faults beside submissions and reads for duration, and then ends them.
 func (i *injector) runFaults(duration time.Duration) {
+	i.scheduleFaults(duration)
+	i.runFor(duration)
+	i.heal()
+}
+
+func (i *injector) scheduleFaults(duration time.Duration) {
 	w := i.world
 	w.repeatRandomly(drawElement(w, []time.Duration{duration / 10, duration / 3, duration}), duration, func(h *host) {
 		if sequencer := w.findSequencer(); sequencer != nil && w.drawChance(0.3) {
@@ -83,8 +90,6 @@ func (i *injector) runFaults(duration time.Duration) {
 			h.restart()
 		}
 	})
-	w.runFor(duration)
-	i.heal()
 }
 
 func TestRandomFaults(t *testing.T) { runSeeds(t, *seedCount, runSeed) }

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -150,17 +149,21 @@ func (w *world) expectNoHalt() {
 
 // restoreWithMemory returns every machine and the lock as start has left them, with the bucket and the history as after
 // continueOriginal. A seed replays identically, so a second run of start is such a snapshot. No clock shows the restore.
-func restoreWithMemory(t *testing.T, start func(*testing.T) *world, continueOriginal func(*world)) (restored, original *world) {
-	restored, original = start(t), start(t)
+func restoreWithMemory(t *testing.T, start func(*testing.T) *world, continueOriginal func(*world)) *world {
+	restored, original := start(t), start(t)
 	require.Equal(t, original.lock.value, restored.lock.value)
 	continueOriginal(original)
-	restored.checker = original.checker
-	restored.checker.world, restored.checker.allowsStaleReads = restored, true
-	restored.checker.committedHeads = maps.Clone(original.checker.committedHeads)
-	restored.checker.serialCount += 1000
-	restored.getRingBucket(shardName).RestoreVolume(original.getRingBucket(shardName).TakeSnapshot())
-	restored.mirror.MirrorEvidence, restored.mirror.tileSize = original.mirror.MirrorEvidence, original.mirror.tileSize
-	return restored, original
+	restored.adoptHistory(original)
+	return restored
+}
+
+// adoptHistory gives w the bucket and the checker of original, which must not run again.
+func (w *world) adoptHistory(original *world) {
+	w.checker, w.violation = original.checker, original.violation
+	w.checker.world, w.checker.allowsStaleReads = w, true
+	w.checker.serialCount += 1000
+	w.getRingBucket(shardName).RestoreVolume(original.getRingBucket(shardName).TakeSnapshot())
+	w.mirror.MirrorEvidence, w.mirror.tileSize = original.mirror.MirrorEvidence, original.mirror.tileSize
 }
 
 func startIdleSynchronousWorld(t *testing.T) *world {

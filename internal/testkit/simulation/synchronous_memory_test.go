@@ -12,7 +12,7 @@ func TestSynchronousShardSurvivesAnUndetectedRestoreWithMemory(t *testing.T) {
 	t.Parallel()
 	// The restored tail becomes shorter than the ring's, as long, or longer.
 	for entryCount := range 5 {
-		w, _ := restoreWithMemory(t, startIdleSynchronousWorld, func(original *world) { original.expectReceipts(2) })
+		w := restoreWithMemory(t, startIdleSynchronousWorld, func(original *world) { original.expectReceipts(2) })
 		w.runFor(time.Second)
 		for range entryCount {
 			w.findSequencer().submitNew()
@@ -24,7 +24,7 @@ func TestSynchronousShardSurvivesAnUndetectedRestoreWithMemory(t *testing.T) {
 
 func TestSourceAheadOfRestoredMemoryHaltsNothing(t *testing.T) {
 	t.Parallel()
-	w, _ := restoreWithMemory(t, startIdleSynchronousWorld, func(original *world) { original.expectReceipts(2) })
+	w := restoreWithMemory(t, startIdleSynchronousWorld, func(original *world) { original.expectReceipts(2) })
 	signed := w.checker.lastSigned
 	w.findSequencer().process.machine.EndTerm(shardName, signed, "a witness is ahead", func(error) {})
 	w.expect(w.runUntil(2*time.Second, func() bool { return w.checker.lastSigned != signed }), "a signature before the next idle batch")
@@ -34,7 +34,7 @@ func TestSourceAheadOfRestoredMemoryHaltsNothing(t *testing.T) {
 
 func TestSourceAheadOfRestoredMemoryAndBucketStopsSignatures(t *testing.T) {
 	t.Parallel()
-	w, _ := restoreWithMemory(t, startIdleSynchronousWorld, func(original *world) {
+	w := restoreWithMemory(t, startIdleSynchronousWorld, func(original *world) {
 		restoreBucket := original.backUpBucket()
 		original.expectReceipts(2)
 		restoreBucket()
@@ -47,7 +47,7 @@ func TestSourceAheadOfRestoredMemoryAndBucketStopsSignatures(t *testing.T) {
 // The copy's empty head has the tree and the revision of the leaving head, and a later timestamp.
 func TestRestoredMemoryDoesNotReopenAClosedRing(t *testing.T) {
 	t.Parallel()
-	w, _ := restoreWithMemory(t, startIdleSynchronousWorld, func(original *world) { original.changeMode(protocol.Asynchronous) })
+	w := restoreWithMemory(t, startIdleSynchronousWorld, func(original *world) { original.changeMode(protocol.Asynchronous) })
 	w.runFor(2 * time.Second)
 	w.proposeMirrorMode(true)
 	w.expectNoSignatureAfterColdStart()
@@ -69,7 +69,7 @@ func TestSuspendedMemoryFromAnAsynchronousPeriodSignsNothing(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w, _ := restoreWithMemory(t, start, func(original *world) {
+			w := restoreWithMemory(t, start, func(original *world) {
 				original.mirror.isRecordBlocked = true // The mode may begin before the next record.
 				original.changeMode(protocol.Synchronous)
 				original.mirror.isRecordBlocked = false
@@ -83,7 +83,7 @@ func TestSuspendedMemoryFromAnAsynchronousPeriodSignsNothing(t *testing.T) {
 
 func TestRestoredMemoryWithAnEarlierClockSignsNoEarlierTimestamp(t *testing.T) {
 	t.Parallel()
-	w, _ := restoreWithMemory(t, startIdleSynchronousWorld, func(original *world) {
+	w := restoreWithMemory(t, startIdleSynchronousWorld, func(original *world) {
 		original.runFor(1500 * time.Millisecond)
 		original.signOneEntry()
 	})

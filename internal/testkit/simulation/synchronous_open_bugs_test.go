@@ -31,7 +31,7 @@ func TestBucketRestoredTogetherWithDisks(t *testing.T) {
 		w.expectKnownFork(t, func() { startHosts(w.hosts...) })
 	})
 	t.Run("memory", func(t *testing.T) {
-		w, _ := restoreWithMemory(t, startIdleSynchronousWorld, func(original *world) {
+		w := restoreWithMemory(t, startIdleSynchronousWorld, func(original *world) {
 			restoreBucket := original.backUpBucket()
 			original.expectReceipts(3)
 			restoreBucket()
@@ -78,7 +78,7 @@ func TestDetachmentOutsideItsFaultModel(t *testing.T) {
 
 func TestUndetectedRestoreWithMemoryFromBeforeTheMode(t *testing.T) {
 	t.Parallel()
-	w, _ := restoreWithMemory(t, func(t *testing.T) *world { return startShardBeforeEntry(t, 3) }, func(original *world) { original.changeMode(protocol.Synchronous) })
+	w := restoreWithMemory(t, func(t *testing.T) *world { return startShardBeforeEntry(t, 3) }, func(original *world) { original.changeMode(protocol.Synchronous) })
 	w.expectKnownFork(t, func() {})
 }
 
