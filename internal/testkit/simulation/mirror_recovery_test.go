@@ -303,3 +303,29 @@ func TestRebuildKeepsARunningWriteSet(t *testing.T) {
 	w.obtainCheckpoint(w.hosts[0], time.Second)
 	w.expectRecovery()
 }
+
+func TestCopyFromTheBucketEndsIfItsMembersRestart(t *testing.T) {
+	t.Parallel()
+	w := startIdleSynchronousWorld(t)
+	restoreCluster := w.backUpCluster()
+	w.growPastTiles()
+	restoreCluster(w.hosts...)
+	startHosts(w.hosts...)
+	w.mirror.areTilesBlocked = false
+	var sequencer *host
+	w.holdMessages(func(m message) bool {
+		if m.getAppend() != nil {
+			sequencer = m.from
+		}
+		return m.getAppend() != nil
+	})
+	w.expect(w.runUntil(time.Minute, func() bool { return sequencer != nil }), "a copy")
+	for _, h := range w.hosts {
+		if h != sequencer {
+			h.restart()
+		}
+	}
+	// No member becomes a source, because the sequencer's own is too slow.
+	w.holdMessages(func(m message) bool { return m.from == sequencer && m.to == sequencer && m.getAppend() != nil })
+	w.expect(w.obtainReceipts(1, 30*time.Second), "a receipt")
+}

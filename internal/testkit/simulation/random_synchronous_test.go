@@ -141,9 +141,12 @@ func runMemorySeed(seed uint64) *world {
 	restored.adoptHistory(original.world)
 	// Otherwise no clock shows the restore, and the nonces repeat at first.
 	if gap := original.elapsed - restored.elapsed; gap > time.Second {
-		restored.pause(gap, restored.hosts...)
+		restored.elapsed += gap
+		for index := range restored.events {
+			restored.events[index].time += gap
+		}
 	}
-	restored.runFor(12*time.Second - restored.elapsed + time.Second)
+	restored.runFor(13*time.Second - restored.elapsed)
 	restored.heal()
 	restored.expectSynchronousRecovery()
 	return restored.world
