@@ -24,7 +24,7 @@ with a round trip of 2 to 3 ms between nodes.
 At 10^9 entries and with empty page caches, resubmitting a random old entry took 49 ms at p99. The plot's restart time does
 not include the verification of the disk.
 
-The deduplication index stays on disk, so its memory is [bounded](../docs/deduplication.md#on-disk) too. In one partition of 10^9 entries with an empty page cache, a new key
+The deduplication index stays on disk, so its memory is [bounded](../docs/formats.md#deduplication-index) too. In one partition of 10^9 entries with an empty page cache, a new key
 took 1.02 disk reads and 0.1 ms at the median, and an old duplicate 2.0 reads and 0.2 ms. With the filters of 2 × 10^10 entries and a thousandth of their records, those were 1.01 and 2.0
 reads (`BenchmarkColdLookups`). The plot is from the first release.
 

@@ -47,7 +47,7 @@ A receipt without a fault took 43 ms at the median and 94 at p99. The five machi
 | – append, swap, publication | 2 each | 6.1, 3.9, 1.8 | | 157, 22, 31 |
 | Parsing, verification, signing and wakeups | 0.2 | 1.9 | | 12 |
 
-The lookup is a third of the latency because it is remote, and a submit node [spaces its calls](../docs/deduplication.md#a-lookup) by up to 10 ms. Empty caches added 10 ms for a second, and nothing after 4 s.
+The lookup is a third of the latency because it is remote, and a submit node [spaces its calls](../docs/storage.md#deduplication) by up to 10 ms. Empty caches added 10 ms for a second, and nothing after 4 s.
 The takeover of the large shard took 113 ms after the pause and 32 ms after the kill, and that of the small one 298 and 32. During the pause, the only other member had a steal of 57%, and commits stalled again in the fourth second.
 
 ## An import's index was ten times slower than its limit

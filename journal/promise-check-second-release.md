@@ -14,7 +14,7 @@ one has a fix that was not checked here, and one was open at the last run.
 | P1, P2, P3, P5; I1 to I5 | Receipts stay in one tree, checkpoints cover them, tiles never change, and a resubmission gets the same receipt. | 1 |
 | P4; [API](../docs/api.md#submission) | A submission gets a receipt or a retryable refusal within 2 s. Writes resume within 1.5 s while at most f hosts have failed. | 2, 3, 11, 12, 19, 21, 25, 33 |
 | I6; [Safety](../docs/safety.md#fault-model) | Up to f stale or cloned disks catch up unaided. Beyond f, evidence of a rollback stops the signing, with a reason. | 4, 18, 30, 31, 34 |
-| I7; [Storage](../docs/storage.md#recovery), [Deduplication](../docs/deduplication.md#damage) | Damage is detected, never served, and repaired. A node with a full disk serves reads. | 5, 17, 35 |
+| I7; [Storage](../docs/storage.md#recovery), [Deduplication](../docs/storage.md#deduplication) | Damage is detected, never served, and repaired. A node with a full disk serves reads. | 5, 17, 35 |
 | I8; [Capacity](../docs/capacity.md#sizing) | Memory and other resources are bounded. | 9, 10, 13 |
 | I9; [Runbook](../docs/runbook.md) | Cold starts, `recover`, replacements, drains, growth and the upgrade work as described. | 6, 22, 23, 24, 32 |
 | The target of 3,000/s | Slowness reduces the throughput, never to zero. No outage outlasts its cause. | 26, 27, 28, 36, 37 |

@@ -2,7 +2,7 @@
 // It is a log by itself: every object extends its parent, and a claim fences all earlier writers.
 //
 // Like the sequencer's machine, a Ring has no goroutine, clock or socket. The rules R1 to R7 are those of
-// journal/mirror-commits.md, and docs/ring.md has the format.
+// journal/mirror-commits.md, and docs/formats.md has the format.
 package ring
 
 import (
