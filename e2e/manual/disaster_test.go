@@ -69,13 +69,13 @@ func TestEveryShardIsRebuiltOnOtherMachines(t *testing.T) {
 	require.Positive(t, s.submitChains(frozen, "m1").FinalErrors)
 	require.Positive(t, s.submitChains(empty, "m2").Receipts)
 
-	// The old machines return with their credentials, and find that the ring names other members.
+	// The old machines return with their credentials, and must not claim the ring.
 	s.requireNoLoss("m1 m2 m3 m4 m5", func() {
 		s.controlNodes("start", "n1 n2 n3")
 		s.listShard(uncreated)
 		require.Contains(t, s.runScript(applyCommand+"; tilelog recover --from-mirror; tilelog shard create "+uncreated), "no trace of shard "+uncreated)
 		s.waitUntil(func() error {
-			_, err := s.tryScript("sleep 0.5; grep -l 'cannot take over.*m1' ../hosts/n?/log")
+			_, err := s.tryScript("sleep 0.5; grep -l 'cannot take over.*was rebuilt from the bucket' ../hosts/n?/log")
 			return err
 		})
 		s.runScript("tilelog status --wait 1m")
