@@ -116,12 +116,7 @@ func (t *takeover) inspectMirror() (verdict.Evidence, error) {
 	if t.mirror.Ring == nil {
 		return verdict.Evidence{}, verdict.NewHalt(verdict.ReasonRingNotConfigured, "the file of node %s has no outside_evidence.mirror", t.machine.Name)
 	}
-	var reports protocol.Reports
-	for _, node := range t.env.Nodes() {
-		if report, isKnown := t.getReport(node.Name); isKnown {
-			reports = append(reports, report)
-		}
-	}
+	reports := t.listPolledReports(topology.ListNames(t.env.Nodes()))
 	t.minTailSize = t.observedCommitSize
 	outside, outsideErr := t.fetchEvidence()
 	state, err := awaitResult(t, t.findRing)

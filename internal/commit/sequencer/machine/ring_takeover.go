@@ -88,7 +88,10 @@ func (t *takeover) prepareRing() error {
 	}
 	if err == nil && isColdStart && verdict.IsOpen(*t.ringState) {
 		t.distantCommits = t.listDistantCommits(t.ringState.Head)
-		err = t.learnBootIDs() // The ring's head may have other members.
+		// The ring's head may have other members. If they do not answer, neither can their heartbeats be known.
+		if err := t.learnBootIDs(); err != nil {
+			return t.checkColdStartPossible(cmp.Or(verdict.CheckMembersFollowRebuild(*t.ringState, t.listPolledReports(head.Membership.Members())), err))
+		}
 	}
 	if t.cause == CauseMissingHeartbeat && !t.isSequencerMissing() {
 		return fmt.Errorf("%w: its heartbeats have begun during the search of the ring", errSuperseded)
