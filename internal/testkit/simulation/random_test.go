@@ -41,8 +41,9 @@ func newSeedWorld(seed uint64) *world {
 	return w
 }
 
-func runSeed(seed uint64) *world {
-	w := newSeedWorld(seed)
+func runSeed(seed uint64) *world { return runFaultSchedule(newSeedWorld(seed), seed) }
+
+func runFaultSchedule(w *world, seed uint64) *world {
 	defer w.close()
 	w.createShard()
 	i := newInjector(w)
