@@ -52,6 +52,20 @@ and could wait for good. One seed in 4,000 showed that; `TestTakeoverIntoAFullRi
 
 Two tests first passed under their mutation, or failed only by a reason code, because a second check stood behind the rule: the settings' revision, and the `CommittedSize` in the ring's own head.
 
+## Random tests and the model
+
+| Test | Seeds without a failure | Code |
+|---|---|---|
+| `TestRandomSynchronousFaults`, now also with detachments at any step | 4,000 | Before the fix of 11 |
+| `TestRandomSynchronousOperations` | 5,000 | Before the fix of 11 |
+| `TestRandomRestoresWithMemory` | 1,500 | After it |
+
+The first runs of the operations also failed through the test's own operator. Past f stale disks, empty nodes report `ready`, because nothing shows that the shard exists. It now leaves the second fault model only while receipts are issued.
+
+`mirror_takeover.pml` now lets an asynchronous shard close an open ring. With `MODES BUCKET_RESTORE OVERRIDE`, it has no violation in 320,434 states at three heads, and 1,119,215 at four.
+For f = 2, a replacement among six nodes with a restored bucket has none in 769,763 states, at two heads and one epoch. With three heads and no restore, the search was stopped after 788,041 states and 300 s.
+The model still lacks generations, so it could not have found 1 or 8, and timeouts, which caused 2. It has neither gaps nor `RebuildCounter`, which only adds refusals.
+
 ## Attempts that failed
 
 | Attempt | Result |

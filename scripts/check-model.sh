@@ -64,6 +64,7 @@ if "$is_large"; then
   check_model mirror_takeover 0 NODES=3 HEADS=4 EPOCHS=2 TERMS=1 SET_0=7 SET_1=3 MODES
   check_model mirror_takeover 0 NODES=3 HEADS=3 EPOCHS=2 TERMS=1 SET_0=3 SET_1=7 BUCKET_RESTORE
   check_model mirror_takeover 0 NODES=4 HEADS=4 EPOCHS=1 TERMS=1 SET_0=7 SET_1=14 MODES
+  check_model mirror_takeover 0 NODES=6 HEADS=2 EPOCHS=1 TERMS=1 SET_0=31 SET_1=62 BUCKET_RESTORE
   check_model mirror_takeover 0 NODES=5 HEADS=3 EPOCHS=1 TERMS=1 MODES OVERRIDE
   check_model mirror_takeover 0 NODES=3 HEADS=4 EPOCHS=2 TERMS=1 MODES EMPTY_HEADS
   check_model mirror_takeover 0 NODES=3 HEADS=3 EPOCHS=2 TERMS=1 MODES BUCKET_RESTORE OVERRIDE EMPTY_HEADS

@@ -50,6 +50,7 @@ func TestRestoredMemoryDoesNotReopenAClosedRing(t *testing.T) {
 	w := restoreWithMemory(t, startIdleSynchronousWorld, func(original *world) { original.changeMode(protocol.Asynchronous) })
 	w.runFor(2 * time.Second)
 	w.proposeMirrorMode(true)
+	w.runFor(time.Second)
 	w.expectNoSignatureAfterColdStart()
 	w.expectReason(verdict.ReasonRingAhead)
 }
