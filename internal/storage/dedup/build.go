@@ -16,7 +16,7 @@ const (
 	batchEntries = 256 * ct.SegmentSize
 	// A build of over minBulkEntries is a bulk build. Smaller ones, as after a restart, wait for no other, and take up to 100 MB together.
 	minBulkEntries = 32 * ct.SegmentSize
-	// maxBulkBuilds limits the bulk builds of a shard, and those of all shards that have a batch or a merge in memory.
+	// maxBulkBuilds limits the bulk builds of a shard, and the batches and merges that all shards have in memory.
 	maxBulkBuilds = 4
 )
 

@@ -1,8 +1,10 @@
 package keystore
 
 import (
+	"cmp"
 	"context"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"navarretrust.example/tilelog/internal/format/ct"
@@ -17,10 +19,10 @@ type KeyLists [][]segment.IndexedKey
 type Build struct {
 	Partition Partition
 	End       ct.TreeSize
-	// Batches end at multiples of BatchEntries. One batch is in memory at a time.
+	// Batches end at multiples of BatchEntries. Each one in memory holds a slot.
 	BatchEntries ct.TreeSize
 	ReadBatch    func(start, end ct.TreeSize) (KeyLists, error)
-	// Slots limits the builds that have a batch or a merge in memory.
+	// Slots limits the batches and merges in memory.
 	Slots *semaphore.Weighted
 	// Wait, if not nil, paces the writes.
 	Wait WaitFunc
@@ -50,7 +52,7 @@ func (s *Store) setBuilding(partition Partition, isBuilding bool) {
 	s.requestMaintenance()
 }
 
-// advanceBuild merges the batches if they are complete or fill a merge, and otherwise adds one.
+// advanceBuild merges the batches if they are complete or fill a merge, and otherwise adds some.
 func (s *Store) advanceBuild(ctx context.Context, build *Build) error {
 	if err := build.Slots.Acquire(ctx, 1); err != nil {
 		return err
@@ -66,8 +68,34 @@ func (s *Store) advanceBuild(ctx context.Context, build *Build) error {
 	case start >= build.End:
 		return nil
 	}
-	end := min((start/build.BatchEntries+1)*build.BatchEntries, build.End)
+	return s.addBatches(ctx, build, start, maxMergeInputs-len(batches))
+}
+
+func (b *Build) findBatchEnd(start ct.TreeSize) ct.TreeSize {
+	return min((start/b.BatchEntries+1)*b.BatchEntries, b.End)
+}
+
+// addBatches needs a slot, and adds from 1 to maxCount batches. It continues while a second slot is
+// free, with which it reads the next batch during the write of the current one.
+func (s *Store) addBatches(ctx context.Context, build *Build, start ct.TreeSize, maxCount int) error {
+	end := build.findBatchEnd(start)
 	lists, err := build.ReadBatch(start, end)
+	for count := 1; err == nil && count < maxCount && end < build.End && build.Slots.TryAcquire(1); count++ {
+		var reader errgroup.Group
+		var nextLists KeyLists
+		nextEnd := build.findBatchEnd(end)
+		reader.Go(func() (err error) {
+			nextLists, err = build.ReadBatch(end, nextEnd)
+			return err
+		})
+		err = s.Ingest(ctx, build.Partition, start, end, lists, build.Wait)
+		err = cmp.Or(err, reader.Wait())
+		build.Slots.Release(1)
+		if s.Watermarks()[build.Partition] != end {
+			return err
+		}
+		start, end, lists = end, nextEnd, nextLists
+	}
 	if err != nil {
 		return err
 	}

@@ -15,6 +15,13 @@ import (
 )
 
 func TestBuildResumesAndWritesEachRecordTwice(t *testing.T) {
+	// With a second slot, the next batch is read during each write.
+	for _, slotCount := range []int64{1, 2} {
+		checkInterruptedBuild(t, slotCount)
+	}
+}
+
+func checkInterruptedBuild(t *testing.T, slotCount int64) {
 	const batchEntries, batchCount = 16, maxMergeInputs + 100
 	log, _ := makeEntries(0, batchEntries*batchCount)
 	for i := range log {
@@ -25,7 +32,7 @@ func TestBuildResumesAndWritesEachRecordTwice(t *testing.T) {
 	var readEntries ct.TreeSize
 	writtenBytes := 0
 	build := Build{
-		End: ct.TreeSize(len(log)), BatchEntries: batchEntries, Slots: semaphore.NewWeighted(1),
+		End: ct.TreeSize(len(log)), BatchEntries: batchEntries, Slots: semaphore.NewWeighted(slotCount),
 		Wait: func(_ context.Context, byteCount int) error { writtenBytes += byteCount; return nil },
 		ReadBatch: func(start, end ct.TreeSize) (KeyLists, error) {
 			if start == interruptedSize {
@@ -45,6 +52,7 @@ func TestBuildResumesAndWritesEachRecordTwice(t *testing.T) {
 	snapshot, watermark, _ := store.takeSnapshot(0)
 	require.Equal(t, build.End, watermark)
 	require.Equal(t, build.End, readEntries)
+	require.True(t, build.Slots.TryAcquire(slotCount), "every slot is released")
 	require.LessOrEqual(t, len(snapshot.runs), 8)
 	require.LessOrEqual(t, writtenBytes, 2*len(log)*recordLength+2*batchCount*bucketLength)
 	require.NoError(t, errors.Join(checkInvariant(t, store, log), store.Close()))
