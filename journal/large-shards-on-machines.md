@@ -73,7 +73,7 @@ The scheduler's speed varied between 1 and 16, and was mostly under 3, because t
 A larger floor was not tried: a fifth of the whole is more than a one-core machine can send, and those answer the lookups.
 
 Spread over the storage nodes, 33 monitors kept up throughout. The other seven belonged to the client whose list had the destroyed machine. They had 3,039 failed reads and fell behind, probably because that client kept choosing it; no other client had a failure.
-A download uses one connection and got about 10,000 entries/s, less than the log's growth. Whether its round trips or the scheduler limited it was not measured.
+A download uses one connection and got about 10,000 entries/s, less than the log's growth. [Its round trips limited it](large-shard-goals.md#downloads-were-limited-by-the-client).
 
 [The last section](#all-results) has the downloads without submissions. They vary the machines that clients use, not those that hold the data.
 

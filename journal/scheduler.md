@@ -19,7 +19,7 @@ The last two are for nodes without the `submit` role. The target is 3 ms plus ha
 | Entries, not bytes or processor time | I11 is stated in entries. A floor in bytes fails for 15 KB entries, and a floor in time needs a cost model. |
 | One speed, not a rate for each class | Rates that are multiplied by the same factor never converge: whichever class came first keeps its share. With one speed the floors are also the weights. |
 | The unused speed decays | A new segment or a burst of downloads starts near a rate that was tested. That replaces `segment.Pacer`, whose gain was 2 to 10 ms of p99. The cost is a ramp of 2 to 3 s. |
-| The read nodes divide the readers' floor | On five nodes, the whole floor on each would be 200 monitors, which by estimate takes most of 4 cores. Monitors that all use one node are guaranteed less. |
+| The read nodes divide the readers' floor | On five nodes, the whole floor on each would be 200 monitors, which by estimate takes most of 4 cores. Monitors that all use one node are guaranteed less, but [at least one for each processor](large-shard-goals.md#monitors-on-a-few-nodes-were-limited-by-the-floor). |
 | Fair queueing by address and kind of read | 500 connections of one client get one share, and downloads behind a proxy do not delay its recent tiles. |
 | No goroutine | 1,500 idle nodes pay nothing. The first caller of each interval applies the rule. |
 
