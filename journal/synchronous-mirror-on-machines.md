@@ -56,3 +56,15 @@ All 518,662 receipts were verified at the end, and `fsck` found no problem. The 
 | A clean stop, and a start on file copies | 2 s |
 | Power loss, and a start on copies that lack the last 100,000 entries | 9 s |
 | Power loss, and every directory is erased | 18 s, of which `recover --from-mirror` took 14 s for 390,782 entries |
+
+## Twenty small machines
+
+One run of three steps of 15 s at 911232f, on twenty 4-core machines with default roles, `write_set_size: 3`, the default key mix over plain HTTP, and the same simulated bucket. All 4.5 million receipts were verified.
+The results of one of the five clients were lost, and with them the nodes' metrics, so the steal and the tiles' exact lag are unknown. No node logged a lag of over 10 s. The rows are those of the other four clients.
+
+| Offered per second | 50,000 | 75,000 | 90,000 |
+|---|---|---|---|
+| Receipt p50, p99 in ms | 288, 641 | 438, 798 | 405, 737 |
+| Lost issuance seconds | 0 | 0 | 0 |
+
+100,000/s was not tried in this mode, because it had [overloaded these machines](write-path-on-machines.md) without a mirror.
