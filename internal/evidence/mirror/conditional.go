@@ -88,8 +88,10 @@ func (b *Bucket) probeConditionalWrites(ctx context.Context, key string) (*minio
 		client = b.unquotingClient
 		err = writeConditionally(client, tag)
 	}
-	if err != nil {
+	if isConflict(err) {
 		return nil, fmt.Errorf("the S3 service refuses If-Match with the correct tag: %w", err)
+	} else if err != nil {
+		return nil, err
 	}
 	for _, wrongTag := range []entityTag{"", entityTag(strings.Repeat("0", 32))} {
 		if err := writeConditionally(client, wrongTag); err == nil {

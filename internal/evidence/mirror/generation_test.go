@@ -60,6 +60,14 @@ func TestChangedRecordIsAnErrorAndDeletedRecordIsReplaced(t *testing.T) {
 	require.NoError(t, uploader.Publish(t.Context(), generation, f.growLog(12)))
 }
 
+func TestFailedProbeIsNoRefusalOfItsCondition(t *testing.T) {
+	f := newFixture(t)
+	f.interceptWrites(func(path string) bool { return f.getObject(path) == nil })
+	err := f.newUploader().Publish(t.Context(), protocol.Generation{}, f.growLog(1))
+	require.ErrorContains(t, err, probePath)
+	require.NotContains(t, err.Error(), "If-Match")
+}
+
 func TestServiceThatMatchesOnlyUnquotedTags(t *testing.T) {
 	f := newFixture(t)
 	f.formatMatchedTag = func(string) string { return "no tag" }
