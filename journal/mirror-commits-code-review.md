@@ -3,7 +3,7 @@
 **Problem.** The code of [commits that wait for the mirror](mirror-commits.md) was written quickly, and no model covers [its amendments](mirror-commits-implementation.md). This review,
 in which its authors had no part, looked for schedules that fork, lose a receipt or stop for good. Each finding first failed as a simulation test. The members are a, b and c.
 
-No schedule forked a shard that stays synchronous on an intact bucket. Findings 1 to 4 are forks that were wider than the stated unsafe cases.
+No schedule forked a shard that stays synchronous on an intact bucket. Findings 1 to 4 and 12 are forks that were wider than the stated unsafe cases.
 
 ## Findings
 
@@ -20,8 +20,9 @@ No schedule forked a shard that stays synchronous on an intact bucket. Findings 
 | 9. Stop | Disks with a `detaching` head are restored after the shard has entered again. Takeovers asked for the command, which the ring then refuses. | A head before the ring's is no obstacle. | `TestDetachingHeadFromBeforeTheRingsHeadStopsNothing` |
 | 10. Stale read | O1 runs beside a running majority that has no sequencer at that moment, and selects another write set. The former one keeps serving its checkpoint. | O1 keeps a running write set. | `TestRebuildKeepsARunningWriteSet` |
 | 11. Final stop | Members restart during a copy from the bucket. Each read of the bucket counted as progress, although the chunk was refused, so the takeover never ended and kept sending heartbeats. | It ends once no majority has its boot IDs. | `TestCopyFromTheBucketEndsIfItsMembersRestart` |
+| 12. Fork | One read of the tail's suffix is corrupt, and gives another root. The tail seemed divergent. Beside a restored bucket, the ring's older head was adopted; an intact one got a gap. | Two reads must give the same wrong root, from two members if possible. | `TestCorruptReadOfTheTailIsNoDivergence` |
 
-Reading found 1 to 6, 8 and 9, and `TestRandomRestoresWithMemory` found 11. `TestRandomSynchronousOperations` found 7 and 10, and **a mistake in the first fix of 6**: a term whose first size equalled the process's greatest never gave it to the writer,
+Reading found 1 to 6, 8 and 9, and `TestRandomRestoresWithMemory` found 11 and 12. `TestRandomSynchronousOperations` found 7 and 10, and **a mistake in the first fix of 6**: a term whose first size equalled the process's greatest never gave it to the writer,
 and could wait for good. One seed in 4,000 showed that; `TestTakeoverIntoAFullRingLearnsOfTheTiles` keeps it.
 
 ### Not fixed
@@ -59,6 +60,8 @@ Two tests first passed under their mutation, or failed only by a reason code, be
 | `TestRandomSynchronousFaults`, now also with detachments at any step | 4,000 | Before the fix of 11 |
 | `TestRandomSynchronousOperations` | 5,000 | Before the fix of 11 |
 | `TestRandomRestoresWithMemory` | 1,500 | After it |
+
+Further seeds, 3,000, 1,500 and 1,200, then had one failure, which is finding 12.
 
 The first runs of the operations also failed through the test's own operator. Past f stale disks, empty nodes report `ready`, because nothing shows that the shard exists. It now leaves the second fault model only while receipts are issued.
 

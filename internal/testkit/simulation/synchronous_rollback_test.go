@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"navarretrust.example/tilelog/internal/commit/block"
 	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/commit/sequencer/verdict"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
@@ -282,4 +284,25 @@ func TestTakeoverIntoAFullRingLearnsOfTheTiles(t *testing.T) {
 	w.runFor(time.Second)
 	w.findSequencer().startTakeover()
 	w.expectRecovery()
+}
+
+func TestCorruptReadOfTheTailIsNoDivergence(t *testing.T) {
+	t.Parallel()
+	w, a, b, c, _ := restoreBucketAndDisk(t)
+	isCorrupted := false
+	w.network.intercept = func(m message) bool {
+		if m.request.GetReadTail() == nil || isCorrupted {
+			return false
+		}
+		respond := m.respond
+		isCorrupted, m.respond = true, func(response *protocolpb.Response, err error) {
+			block.Block(response.Chunk.Blocks).Assign(ct.LeafIndex(response.Chunk.Start), 1)
+			respond(response, err)
+		}
+		w.sendMessage(m)
+		return true
+	}
+	startHosts(a, b, c)
+	w.checker.checkProgress()
+	w.expect(isCorrupted, "a read of the tail")
 }

@@ -27,10 +27,21 @@ func (t *takeover) readSuffix(reports protocol.Reports) (suffix ring.Commit, isD
 		holders[0], holders[index] = holders[index], holders[0]
 	}
 	var err error
-	for _, f := range holders {
+	// A corrupt read gives a wrong root too, so only two reads with the same root show a divergence.
+	var wrongRoots []ct.Hash
+	for _, f := range slices.Repeat(holders, 2) {
+		var root ct.Hash
 		if suffix, err = t.readEntries(f, last.Size, tail.Size); err == nil {
-			isContinued, err := continuesTree(*t.ringState, suffix.Blocks, tail)
-			return suffix, !isContinued, err
+			root, err = computeContinuedRoot(*t.ringState, suffix.Blocks, tail)
+		}
+		switch {
+		case t.err != nil:
+			return suffix, false, t.err
+		case err != nil:
+		case root == tail.Root || slices.Contains(wrongRoots, root):
+			return suffix, root != tail.Root, nil
+		default:
+			wrongRoots, err = append(wrongRoots, root), errors.New("no two reads agree")
 		}
 	}
 	return suffix, false, fmt.Errorf("waiting for a member to supply the entries after the ring's head: %w", err)
@@ -53,8 +64,8 @@ func (t *takeover) readEntries(f *follower, start, end ct.TreeSize) (ring.Commit
 	return commit, nil
 }
 
-// continuesTree reports whether the ring's tree and blocks give the root of tail.
-func continuesTree(state ring.State, blocks [][]byte, tail protocol.Head) (bool, error) {
+// computeContinuedRoot returns the root of the ring's tree and blocks. If that is the root of tail, its checksum must match too.
+func computeContinuedRoot(state ring.State, blocks [][]byte, tail protocol.Head) (ct.Hash, error) {
 	frontier, err := tree.ParseFrontier(state.Head.Size, state.Frontier)
 	checksum := state.Head.Checksum
 	for _, concatenation := range blocks {
@@ -64,9 +75,8 @@ func continuesTree(state ring.State, blocks [][]byte, tail protocol.Head) (bool,
 			return nil
 		}))
 	}
-	isContinued := frontier.Size() == tail.Size && frontier.Root() == tail.Root
-	if err == nil && isContinued && checksum != tail.Checksum {
+	if err == nil && frontier.Root() == tail.Root && checksum != tail.Checksum {
 		err = errors.New("the entries after the ring's head do not give the tail's checksum")
 	}
-	return isContinued, err
+	return frontier.Root(), err
 }
