@@ -1,5 +1,7 @@
 # Striped appends
 
+**Status: built, measured and removed.** The code is in ad8e697, the parent of its removal. It doubles the rate behind a slow link, but was slower on [the target's machines](write-path-on-machines.md#with-members-that-exchange-fragments).
+
 ## Problem
 
 On [twenty machines](write-path-on-machines.md), the sequencer received each entry once and sent it three times: 2.1 Gbit/s at 90,000/s. An append took 136 ms, of which the fsync was 4,

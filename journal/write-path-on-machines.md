@@ -68,3 +68,21 @@ The load generator found that Linux stalls new sockets while it doubles a proces
 ## With members that exchange fragments
 
 **Question.** With a bandwidth limit on one machine, sending each batch as fragments nearly doubles the highest rate. Does that carry over to twenty 4-core machines, and do they reach 100,000/s, also with a synchronous mirror?
+
+The method is that above, with five clients and steps of 15 s. The direct build is 911232f, and the other adds only [striped appends](striped-appends.md). Each ran once, on the same machines, the striped one first. All 9.2 million receipts were verified.
+
+| Offered per second | Direct: 50,000 | 75,000 | 100,000 | Striped: 50,000 | 75,000 | 100,000 |
+|---|---|---|---|---|---|---|
+| Receipt p50, p99, ms | 61, 124 | 68, 158 | 628, 4,641 | 70, 318 | 338, 4,371 | 494, 5,446 |
+| Lost issuance seconds | 0 | 0 | 2.1 | 0 | 2.2 | 3.3 |
+| Mean append, ms | 11 | 16 | 153 | 17 | 157 | 111 |
+| CPU µs per receipt | 338 | 286 | 266 | 359 | 322 | 306 |
+| Computing, sending, withheld, idle, % | 16, 22, 8, 54 | 21, 26, 10, 43 | 28, 28, 8, 36 | 16, 24, 11, 48 | 25, 28, 10, 36 | 25, 28, 9, 38 |
+| Idle share of the sequencer's machine; of the members', % | 41; 45 to 50 | 36; 37 | 24; 17 to 23 | 38; 39 to 46 | 35; 11 to 19 | 32; 27 to 31 |
+| What else happened | | | A handover and two takeovers | | A takeover, and a member with 38% withheld | A handover |
+
+**The guess that the sequencer's link is the limit was wrong, or is no longer right.** Direct appends carried 75,000/s at a p99 of 158 ms. The members' machines are as busy as the sequencer's, and fragments give each of them
+half as much again to receive, and a copy to send. The one step without other events, at 50,000/s, was slower with fragments too. One run each cannot separate the rest from chance, but shows no gain to pay for 1,200 lines.
+
+**100,000/s is still missed.** As that step began, the sequencer's timers were 29 ms late, with its process at under half of the cores. It took itself for a slow machine, and handed over; the backlog and the clients' retries then lasted for the step.
+The rule that excuses a node's own load counts only its process, not the kernel's and the tunnel's work for it. With a synchronous mirror, the same machines then [served 90,000/s](synchronous-mirror-on-machines.md#twenty-small-machines).

@@ -92,7 +92,7 @@ func (s *Set) dispatchRequest(request *protocolpb.Request, response *protocolpb.
 		return errBootID
 	}
 	if poll := request.GetPoll(); poll != nil {
-		response.Reports, response.AcceptsBlocks, response.AcceptsFragments = s.answerPoll(poll), true, true
+		response.Reports, response.AcceptsBlocks = s.answerPoll(poll), true
 		return nil
 	}
 	replica := s.replicas.Find(ct.ShardName(request.Shard))

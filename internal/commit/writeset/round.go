@@ -7,13 +7,11 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/types/known/emptypb"
 
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/commit/replica"
-	"navarretrust.example/tilelog/internal/commit/stripe"
 )
 
 // A sequencer has two links to each member, so that heartbeats never wait for entries or a disk.
@@ -21,9 +19,6 @@ var (
 	WriteLink   = peer.LinkService{Name: "write", ServerRole: topology.RoleStorage, ClientRole: topology.RoleSequencer, CarriesBlocks: true}
 	ControlLink = peer.LinkService{Name: "control", ServerRole: topology.RoleStorage, ClientRole: topology.RoleSequencer, AnswersAtOnce: true}
 )
-
-// fragmentLink carries the fragments that members forward to each other.
-var fragmentLink = peer.LinkService{Name: "fragment", ServerRole: topology.RoleStorage, ClientRole: topology.RoleStorage, CarriesBlocks: true}
 
 // SelectRoundLink returns the link for a sequencer's request. Reads and the chunks of a
 // catch-up belong to no round, because they would delay other shards.
@@ -63,7 +58,7 @@ func (s *server) handleRound(encoded []byte, responder peer.Responder) {
 		responder.Queue(nil, err)
 		return
 	}
-	s.receiver.HandleRound(round.Requests, func(results []replica.Result) {
+	s.replicas.HandleRound(round.Requests, func(results []replica.Result) {
 		var response protocolpb.RoundResponse
 		for _, result := range results {
 			message := &protocolpb.RoundResponse_Result{Response: result.Response}
@@ -75,28 +70,4 @@ func (s *server) handleRound(encoded []byte, responder peer.Responder) {
 		responder.Queue(&response, nil)
 		responder.Flush()
 	})
-}
-
-func (t Transport) newStripeReceiver() *stripe.Receiver {
-	return stripe.NewReceiver(stripe.Options{
-		MaxBytes: stripe.DefaultMaxBytes, ApplyRound: t.Replicas.HandleRound, SendFragment: t.sendFragment,
-		After:     func(delay time.Duration, callback func()) { time.AfterFunc(delay, callback) },
-		StartTask: func(task func()) { go task() },
-	})
-}
-
-// sendFragment ignores the result, because target tells the sequencer if it lacks fragments.
-func (t Transport) sendFragment(target topology.NodeName, fragment *protocolpb.Fragment) {
-	link := t.Pool.Link(target, fragmentLink)
-	link.Queue(fragment, stripe.WaitTimeout, func([]byte, error) {})
-	link.Flush()
-}
-
-func (s *server) handleFragment(encoded []byte, responder peer.Responder) {
-	fragment := &protocolpb.Fragment{}
-	err := proto.Unmarshal(encoded, fragment)
-	if err == nil {
-		err = s.receiver.AddFragment(fragment)
-	}
-	responder.Queue(&emptypb.Empty{}, err)
 }

@@ -14,7 +14,6 @@ import (
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/commit/replica"
-	"navarretrust.example/tilelog/internal/commit/stripe"
 	"navarretrust.example/tilelog/internal/commit/writeset/writesetpb"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
@@ -77,8 +76,6 @@ func (t Transport) handleRequest(ctx context.Context, request *protocolpb.Reques
 // RegisterServer serves the local replicas to other nodes.
 func (c *Client) RegisterServer(registrar *peer.Server) {
 	s := &server{transport: c.options.Transport, replicas: c.options.Transport.Replicas, watches: semaphore.NewWeighted(maxHeldWatches)}
-	s.receiver = s.transport.newStripeReceiver()
-	registrar.RegisterLink(fragmentLink, s.handleFragment)
 	registrar.RegisterLink(WriteLink, s.handleRound)
 	registrar.RegisterLink(ControlLink, s.handleRound)
 	registrar.RegisterLink(queryLink, s.handleQuery)
@@ -91,7 +88,6 @@ type server struct {
 	protocolpb.UnimplementedReplicaServer
 	transport Transport
 	replicas  *replica.Set
-	receiver  *stripe.Receiver
 	watches   *semaphore.Weighted
 }
 

@@ -13,7 +13,6 @@ import (
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/replica"
 	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
-	"navarretrust.example/tilelog/internal/commit/stripe"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/testkit/pebblefs"
 )
@@ -21,8 +20,8 @@ import (
 // limits are small enough that a few dozen entries reach each of them.
 var limits = machine.Limits{
 	BatchInterval: 2 * time.Millisecond, PipelineDepth: machine.DefaultLimits.PipelineDepth, QueueBytes: 2000, BatchBytes: 3000, UnpublishedBytes: 4000, RetainedBytes: 3000,
-	UnsealedCount: machine.DefaultLimits.UnsealedCount, StripedBytes: machine.DefaultLimits.StripedBytes,
-	Window: machine.WindowLimit{MinKeyCount: 8, MaxKeyCount: 8}, LoadedWindow: machine.WindowLimit{MinKeyCount: 6, MaxKeyCount: 6},
+	UnsealedCount: machine.DefaultLimits.UnsealedCount,
+	Window:        machine.WindowLimit{MinKeyCount: 8, MaxKeyCount: 8}, LoadedWindow: machine.WindowLimit{MinKeyCount: 6, MaxKeyCount: 6},
 }
 
 // host is a machine with a disk. Clones share a name.
@@ -53,10 +52,6 @@ type host struct {
 	// site and lossRate determine drawPathDelay.
 	site     int
 	lossRate float64
-	// sendRate, unless zero, limits the bytes per second of the host's rounds and fragments, which
-	// leave in order. sentBytes counts them, and sendEndTime is when the last one has left.
-	sendRate, sentBytes int
-	sendEndTime         time.Duration
 	// statusDelay precedes the host's answers to QueryNodeStatus.
 	statusDelay time.Duration
 	// writesUntilFault counts down to a failed write or fsync; 0 is never.
@@ -65,8 +60,6 @@ type host struct {
 	onDiskFault func()
 	// syncDelay is the constant part of the journal's fsync latency, and maxSyncDelay bounds the random part.
 	syncDelay, maxSyncDelay time.Duration
-	// corruptsFragments changes each fragment that the host forwards.
-	corruptsFragments bool
 	// usesClones directs this host's requests to a node's clone, if it has one.
 	usesClones bool
 	// refusesConnections drops the other hosts' requests, but not their responses.
@@ -81,7 +74,6 @@ type host struct {
 type process struct {
 	*host
 	replicas *replica.Set
-	receiver *stripe.Receiver
 	machine  *machine.Machine
 	monitor  *monitor.Monitor
 	// journalWrite is the task that awaits the disk, or nil.
@@ -130,7 +122,6 @@ func (h *host) start() {
 		return
 	}
 	h.process, h.wasCopied = p, false
-	p.receiver = p.newStripeReceiver()
 	h.setState(topology.StateReady)
 	p.machine = machine.New(machine.Options{
 		Name: h.name, Signers: signers, Settings: h.settings, EvidenceSources: h.evidenceSources, HasMirror: w.mirror != nil && !h.lacksMirror,

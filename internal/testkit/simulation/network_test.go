@@ -31,8 +31,6 @@ type network struct {
 	siteRoundTrip time.Duration
 	// arrivalTimes has that of each link's last message.
 	arrivalTimes map[link]time.Duration
-	// fragmentCount counts the fragments that members have received from each other.
-	fragmentCount int
 	// intercept, if it returns true, takes over the delivery of a request.
 	intercept func(message) bool
 	// onResponse may inspect or change a response that is about to be sent.

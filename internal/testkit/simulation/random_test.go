@@ -41,9 +41,8 @@ func newSeedWorld(seed uint64) *world {
 	return w
 }
 
-func runSeed(seed uint64) *world { return runFaultSchedule(newSeedWorld(seed), seed) }
-
-func runFaultSchedule(w *world, seed uint64) *world {
+func runSeed(seed uint64) *world {
+	w := newSeedWorld(seed)
 	defer w.close()
 	w.createShard()
 	i := newInjector(w)

@@ -1,14 +1,8 @@
 package simulation
 
 import (
-	"time"
-
-	"google.golang.org/protobuf/proto"
-
-	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/commit/replica"
-	"navarretrust.example/tilelog/internal/commit/stripe"
 	"navarretrust.example/tilelog/internal/commit/writeset"
 )
 
@@ -17,8 +11,6 @@ import (
 type round struct {
 	linkName string
 	messages []message
-	// sendEndTime is the result of chargeBytes for the last message.
-	sendEndTime time.Duration
 }
 
 // sendMessage adds m to a round of the current event, unless production sends it by itself.
@@ -30,63 +22,13 @@ func (w *world) sendMessage(m message) {
 	}
 	for _, r := range w.openRounds {
 		if r.linkName == service.Name && r.messages[0].from == m.from && r.messages[0].to == m.to {
-			r.messages, r.sendEndTime = append(r.messages, m), m.from.chargeBytes(m.to, m.request)
+			r.messages = append(r.messages, m)
 			return
 		}
 	}
-	r := &round{service.Name, []message{m}, m.from.chargeBytes(m.to, m.request)}
+	r := &round{service.Name, []message{m}}
 	w.openRounds = append(w.openRounds, r)
-	w.runAfterSending(&r.sendEndTime, func() {
-		w.transmitOnLink(link{m.from, m.to, service.Name}, func() { m.to.receiveRound(r.messages) })
-	})
-}
-
-// chargeBytes returns the time at which content has left h.
-func (h *host) chargeBytes(to *host, content proto.Message) time.Duration {
-	if h.sendRate == 0 || h == to {
-		return 0
-	}
-	length := proto.Size(content)
-	h.sentBytes += length
-	h.sendEndTime = max(h.sendEndTime, h.world.elapsed) + time.Duration(length)*time.Second/time.Duration(h.sendRate)
-	return h.sendEndTime
-}
-
-// runAfterSending runs transmit at *endTime, which may rise meanwhile.
-func (w *world) runAfterSending(endTime *time.Duration, transmit func()) {
-	if *endTime <= w.elapsed {
-		transmit()
-		return
-	}
-	w.schedule(*endTime-w.elapsed, func() { w.runAfterSending(endTime, transmit) })
-}
-
-func (p *process) newStripeReceiver() *stripe.Receiver {
-	return stripe.NewReceiver(stripe.Options{
-		MaxBytes: stripe.DefaultMaxBytes, SendFragment: p.sendFragment, After: p.After, StartTask: func(task func()) { p.After(0, task) },
-		ApplyRound: func(requests []*protocolpb.Request, respond func([]replica.Result)) {
-			p.replicas.HandleRound(requests, respond)
-			p.world.checker.checkReplica(p)
-		},
-	})
-}
-
-func (p *process) sendFragment(target topology.NodeName, fragment *protocolpb.Fragment) {
-	w, to := p.world, p.resolveName(target)
-	if w.drawChance(w.network.faultRate) || p.corruptsFragments {
-		fragment = proto.CloneOf(fragment)
-		fragment.Content[w.random.IntN(len(fragment.Content))] ^= 1
-	}
-	w.runAfterSending(new(p.chargeBytes(to, fragment)), func() {
-		w.transmitOnLink(link{p.host, to, "fragment"}, func() {
-			if receiver := to.process; receiver != nil && !to.refusesConnections {
-				receiver.After(0, func() {
-					w.network.fragmentCount++
-					w.expect(receiver.receiver.AddFragment(fragment) == nil, "a well-formed fragment")
-				})
-			}
-		})
-	})
+	w.transmitOnLink(link{m.from, m.to, service.Name}, func() { m.to.receiveRound(r.messages) })
 }
 
 func (m message) deliver() { m.to.receiveRound([]message{m}) }
@@ -120,6 +62,7 @@ func (h *host) receiveRound(messages []message) {
 			return
 		}
 		// onResponse may restart the host, so it must not run within the journal's write.
-		p.receiver.HandleRound(requests, func(results []replica.Result) { p.After(0, func() { sendResults(results) }) })
+		p.replicas.HandleRound(requests, func(results []replica.Result) { p.After(0, func() { sendResults(results) }) })
+		w.checker.checkReplica(p)
 	})
 }

@@ -35,8 +35,6 @@ const (
 	Refusal_REFUSAL_MISMATCH    Refusal = 3
 	Refusal_REFUSAL_SEALED      Refusal = 4
 	Refusal_REFUSAL_UNPUBLISHED Refusal = 5
-	// The other members' fragments did not arrive in time, or do not match their digest.
-	Refusal_REFUSAL_FRAGMENTS Refusal = 6
 )
 
 // Enum value maps for Refusal.
@@ -48,7 +46,6 @@ var (
 		3: "REFUSAL_MISMATCH",
 		4: "REFUSAL_SEALED",
 		5: "REFUSAL_UNPUBLISHED",
-		6: "REFUSAL_FRAGMENTS",
 	}
 	Refusal_value = map[string]int32{
 		"REFUSAL_NONE":        0,
@@ -57,7 +54,6 @@ var (
 		"REFUSAL_MISMATCH":    3,
 		"REFUSAL_SEALED":      4,
 		"REFUSAL_UNPUBLISHED": 5,
-		"REFUSAL_FRAGMENTS":   6,
 	}
 )
 
@@ -1585,9 +1581,7 @@ type Append struct {
 	Chunk *Chunk                 `protobuf:"bytes,2,opt,name=chunk,proto3" json:"chunk,omitempty"`
 	// Without a head the member only stages the chunk. With one it accepts all
 	// that is staged as its new tail.
-	Head []byte `protobuf:"bytes,3,opt,name=head,proto3" json:"head,omitempty"`
-	// Instead of chunk.blocks, which is their concatenation. Only in a round to a member with accepts_fragments.
-	Parts         []*Part `protobuf:"bytes,5,rep,name=parts,proto3" json:"parts,omitempty"`
+	Head          []byte `protobuf:"bytes,3,opt,name=head,proto3" json:"head,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1643,191 +1637,6 @@ func (x *Append) GetHead() []byte {
 	return nil
 }
 
-func (x *Append) GetParts() []*Part {
-	if x != nil {
-		return x.Parts
-	}
-	return nil
-}
-
-// Part is the blocks of one batch.
-type Part struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Types that are valid to be assigned to Content:
-	//
-	//	*Part_Blocks
-	//	*Part_Fragment
-	Content isPart_Content `protobuf_oneof:"content"`
-	// The members to which the receiver forwards fragment.
-	Targets       []string `protobuf:"bytes,3,rep,name=targets,proto3" json:"targets,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Part) Reset() {
-	*x = Part{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[18]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Part) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Part) ProtoMessage() {}
-
-func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[18]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Part.ProtoReflect.Descriptor instead.
-func (*Part) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{18}
-}
-
-func (x *Part) GetContent() isPart_Content {
-	if x != nil {
-		return x.Content
-	}
-	return nil
-}
-
-func (x *Part) GetBlocks() []byte {
-	if x != nil {
-		if x, ok := x.Content.(*Part_Blocks); ok {
-			return x.Blocks
-		}
-	}
-	return nil
-}
-
-func (x *Part) GetFragment() *Fragment {
-	if x != nil {
-		if x, ok := x.Content.(*Part_Fragment); ok {
-			return x.Fragment
-		}
-	}
-	return nil
-}
-
-func (x *Part) GetTargets() []string {
-	if x != nil {
-		return x.Targets
-	}
-	return nil
-}
-
-type isPart_Content interface {
-	isPart_Content()
-}
-
-type Part_Blocks struct {
-	Blocks []byte `protobuf:"bytes,1,opt,name=blocks,proto3,oneof"`
-}
-
-type Part_Fragment struct {
-	Fragment *Fragment `protobuf:"bytes,2,opt,name=fragment,proto3,oneof"`
-}
-
-func (*Part_Blocks) isPart_Content() {}
-
-func (*Part_Fragment) isPart_Content() {}
-
-// Fragment is an element of a Reed-Solomon code word. Any data_count of the total_count fragments yield the blocks.
-type Fragment struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The SHA-256 hash and the length of the blocks.
-	Digest        []byte `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
-	Length        uint32 `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
-	DataCount     uint32 `protobuf:"varint,3,opt,name=data_count,json=dataCount,proto3" json:"data_count,omitempty"`
-	TotalCount    uint32 `protobuf:"varint,4,opt,name=total_count,json=totalCount,proto3" json:"total_count,omitempty"`
-	Index         uint32 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
-	Content       []byte `protobuf:"bytes,6,opt,name=content,proto3" json:"content,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Fragment) Reset() {
-	*x = Fragment{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[19]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Fragment) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Fragment) ProtoMessage() {}
-
-func (x *Fragment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[19]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Fragment.ProtoReflect.Descriptor instead.
-func (*Fragment) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{19}
-}
-
-func (x *Fragment) GetDigest() []byte {
-	if x != nil {
-		return x.Digest
-	}
-	return nil
-}
-
-func (x *Fragment) GetLength() uint32 {
-	if x != nil {
-		return x.Length
-	}
-	return 0
-}
-
-func (x *Fragment) GetDataCount() uint32 {
-	if x != nil {
-		return x.DataCount
-	}
-	return 0
-}
-
-func (x *Fragment) GetTotalCount() uint32 {
-	if x != nil {
-		return x.TotalCount
-	}
-	return 0
-}
-
-func (x *Fragment) GetIndex() uint32 {
-	if x != nil {
-		return x.Index
-	}
-	return 0
-}
-
-func (x *Fragment) GetContent() []byte {
-	if x != nil {
-		return x.Content
-	}
-	return nil
-}
-
 // Pull makes a member with accepts_blocks read a prefix of some entries from another, and stage each chunk like an Append.
 type Pull struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1845,7 +1654,7 @@ type Pull struct {
 
 func (x *Pull) Reset() {
 	*x = Pull{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[20]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1857,7 +1666,7 @@ func (x *Pull) String() string {
 func (*Pull) ProtoMessage() {}
 
 func (x *Pull) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[20]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1870,7 +1679,7 @@ func (x *Pull) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pull.ProtoReflect.Descriptor instead.
 func (*Pull) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{20}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Pull) GetEpoch() *Epoch {
@@ -1932,7 +1741,7 @@ type ReadTail struct {
 
 func (x *ReadTail) Reset() {
 	*x = ReadTail{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[21]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1944,7 +1753,7 @@ func (x *ReadTail) String() string {
 func (*ReadTail) ProtoMessage() {}
 
 func (x *ReadTail) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[21]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1957,7 +1766,7 @@ func (x *ReadTail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadTail.ProtoReflect.Descriptor instead.
 func (*ReadTail) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{21}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReadTail) GetStart() uint64 {
@@ -2003,7 +1812,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[22]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2015,7 +1824,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[22]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2028,7 +1837,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{22}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{20}
 }
 
 // ReadSealed asks for the size below which the member has trimmed its entries, as Response.start.
@@ -2042,7 +1851,7 @@ type ReadSealed struct {
 
 func (x *ReadSealed) Reset() {
 	*x = ReadSealed{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[23]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2054,7 +1863,7 @@ func (x *ReadSealed) String() string {
 func (*ReadSealed) ProtoMessage() {}
 
 func (x *ReadSealed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[23]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2067,7 +1876,7 @@ func (x *ReadSealed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSealed.ProtoReflect.Descriptor instead.
 func (*ReadSealed) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{23}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReadSealed) GetTilePath() string {
@@ -2096,7 +1905,7 @@ type ReadKeys struct {
 
 func (x *ReadKeys) Reset() {
 	*x = ReadKeys{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[24]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2108,7 +1917,7 @@ func (x *ReadKeys) String() string {
 func (*ReadKeys) ProtoMessage() {}
 
 func (x *ReadKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[24]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2121,7 +1930,7 @@ func (x *ReadKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadKeys.ProtoReflect.Descriptor instead.
 func (*ReadKeys) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{24}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReadKeys) GetStart() uint64 {
@@ -2192,8 +2001,6 @@ type Response struct {
 	IsFollowing bool `protobuf:"varint,8,opt,name=is_following,json=isFollowing,proto3" json:"is_following,omitempty"`
 	// For poll: this boot accepts Chunk.blocks and pull, and answers a storage node's read_tail.
 	AcceptsBlocks bool `protobuf:"varint,9,opt,name=accepts_blocks,json=acceptsBlocks,proto3" json:"accepts_blocks,omitempty"`
-	// For poll: this boot accepts Append.parts, and fragments from storage nodes.
-	AcceptsFragments bool `protobuf:"varint,11,opt,name=accepts_fragments,json=acceptsFragments,proto3" json:"accepts_fragments,omitempty"`
 	// For append: the time to verify its round, and to await the fsync in progress and the next one.
 	ServiceNanoseconds *int64 `protobuf:"varint,10,opt,name=service_nanoseconds,json=serviceNanoseconds,proto3,oneof" json:"service_nanoseconds,omitempty"`
 	// For watch_promises.
@@ -2204,7 +2011,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[25]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2216,7 +2023,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[25]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2229,7 +2036,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{25}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Response) GetRefusal() Refusal {
@@ -2302,13 +2109,6 @@ func (x *Response) GetAcceptsBlocks() bool {
 	return false
 }
 
-func (x *Response) GetAcceptsFragments() bool {
-	if x != nil {
-		return x.AcceptsFragments
-	}
-	return false
-}
-
 func (x *Response) GetServiceNanoseconds() int64 {
 	if x != nil && x.ServiceNanoseconds != nil {
 		return *x.ServiceNanoseconds
@@ -2350,7 +2150,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[26]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2362,7 +2162,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[26]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2375,7 +2175,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{26}
+	return file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Report) GetPromised() *Epoch {
@@ -2496,7 +2296,7 @@ type Poll_Shard struct {
 
 func (x *Poll_Shard) Reset() {
 	*x = Poll_Shard{}
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[28]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2508,7 +2308,7 @@ func (x *Poll_Shard) String() string {
 func (*Poll_Shard) ProtoMessage() {}
 
 func (x *Poll_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[28]
+	mi := &file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2676,26 +2476,11 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\vunreachable\x18\x03 \x01(\v2\x1a.tilelog.protocol.v1.EpochR\vunreachable\"s\n" +
 	"\x05Fence\x120\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x1a.tilelog.protocol.v1.EpochR\x05epoch\x128\n" +
-	"\bbindings\x18\x02 \x03(\v2\x1c.tilelog.protocol.v1.BindingR\bbindings\"\xb7\x01\n" +
+	"\bbindings\x18\x02 \x03(\v2\x1c.tilelog.protocol.v1.BindingR\bbindings\"\x86\x01\n" +
 	"\x06Append\x120\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x1a.tilelog.protocol.v1.EpochR\x05epoch\x120\n" +
 	"\x05chunk\x18\x02 \x01(\v2\x1a.tilelog.protocol.v1.ChunkR\x05chunk\x12\x12\n" +
-	"\x04head\x18\x03 \x01(\fR\x04head\x12/\n" +
-	"\x05parts\x18\x05 \x03(\v2\x19.tilelog.protocol.v1.PartR\x05partsJ\x04\b\x04\x10\x05\"\x82\x01\n" +
-	"\x04Part\x12\x18\n" +
-	"\x06blocks\x18\x01 \x01(\fH\x00R\x06blocks\x12;\n" +
-	"\bfragment\x18\x02 \x01(\v2\x1d.tilelog.protocol.v1.FragmentH\x00R\bfragment\x12\x18\n" +
-	"\atargets\x18\x03 \x03(\tR\atargetsB\t\n" +
-	"\acontent\"\xaa\x01\n" +
-	"\bFragment\x12\x16\n" +
-	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x16\n" +
-	"\x06length\x18\x02 \x01(\rR\x06length\x12\x1d\n" +
-	"\n" +
-	"data_count\x18\x03 \x01(\rR\tdataCount\x12\x1f\n" +
-	"\vtotal_count\x18\x04 \x01(\rR\n" +
-	"totalCount\x12\x14\n" +
-	"\x05index\x18\x05 \x01(\rR\x05index\x12\x18\n" +
-	"\acontent\x18\x06 \x01(\fR\acontent\"\xee\x01\n" +
+	"\x04head\x18\x03 \x01(\fR\x04headJ\x04\b\x04\x10\x05\"\xee\x01\n" +
 	"\x04Pull\x120\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x1a.tilelog.protocol.v1.EpochR\x05epoch\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12$\n" +
@@ -2720,7 +2505,7 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\x10omitted_prefixes\x18\x04 \x01(\rR\x0fomittedPrefixes\x121\n" +
 	"\x14includes_unpublished\x18\x05 \x01(\bR\x13includesUnpublished\x12#\n" +
 	"\rmin_timestamp\x18\x06 \x01(\x04R\fminTimestamp\x12\x1b\n" +
-	"\tmin_count\x18\a \x01(\rR\bminCount\"\xd2\x04\n" +
+	"\tmin_count\x18\a \x01(\rR\bminCount\"\xa5\x04\n" +
 	"\bResponse\x126\n" +
 	"\arefusal\x18\x01 \x01(\x0e2\x1c.tilelog.protocol.v1.RefusalR\arefusal\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x14\n" +
@@ -2731,8 +2516,7 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\acontent\x18\x06 \x01(\fR\acontent\x12\x14\n" +
 	"\x05start\x18\a \x01(\x04R\x05start\x12!\n" +
 	"\fis_following\x18\b \x01(\bR\visFollowing\x12%\n" +
-	"\x0eaccepts_blocks\x18\t \x01(\bR\racceptsBlocks\x12+\n" +
-	"\x11accepts_fragments\x18\v \x01(\bR\x10acceptsFragments\x124\n" +
+	"\x0eaccepts_blocks\x18\t \x01(\bR\racceptsBlocks\x124\n" +
 	"\x13service_nanoseconds\x18\n" +
 	" \x01(\x03H\x00R\x12serviceNanoseconds\x88\x01\x01\x129\n" +
 	"\bpromises\x18\x14 \x01(\v2\x1d.tilelog.protocol.v1.PromisesR\bpromisesB\x16\n" +
@@ -2755,15 +2539,14 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\x11proposed_settings\x18\x0f \x01(\v2\x1d.tilelog.protocol.v1.SettingsR\x10proposedSettings\x12#\n" +
 	"\rwas_suspended\x18\x16 \x01(\bR\fwasSuspended\x12%\n" +
 	"\x0eunsealed_count\x18\x17 \x01(\x04R\runsealedCount\x12 \n" +
-	"\vrestriction\x18\x15 \x01(\fR\vrestriction*\x9d\x01\n" +
+	"\vrestriction\x18\x15 \x01(\fR\vrestriction*\x86\x01\n" +
 	"\aRefusal\x12\x10\n" +
 	"\fREFUSAL_NONE\x10\x00\x12\x11\n" +
 	"\rREFUSAL_EPOCH\x10\x01\x12\x13\n" +
 	"\x0fREFUSAL_BOOT_ID\x10\x02\x12\x14\n" +
 	"\x10REFUSAL_MISMATCH\x10\x03\x12\x12\n" +
 	"\x0eREFUSAL_SEALED\x10\x04\x12\x17\n" +
-	"\x13REFUSAL_UNPUBLISHED\x10\x05\x12\x15\n" +
-	"\x11REFUSAL_FRAGMENTS\x10\x062N\n" +
+	"\x13REFUSAL_UNPUBLISHED\x10\x052N\n" +
 	"\aReplica\x12C\n" +
 	"\x04Call\x12\x1c.tilelog.protocol.v1.Request\x1a\x1d.tilelog.protocol.v1.ResponseBBZ@navarretrust.example/tilelog/internal/commit/protocol/protocolpbb\x06proto3"
 
@@ -2780,7 +2563,7 @@ func file_internal_commit_protocol_protocolpb_protocol_proto_rawDescGZIP() []byt
 }
 
 var file_internal_commit_protocol_protocolpb_protocol_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_commit_protocol_protocolpb_protocol_proto_goTypes = []any{
 	(Refusal)(0),         // 0: tilelog.protocol.v1.Refusal
 	(*Epoch)(nil),        // 1: tilelog.protocol.v1.Epoch
@@ -2801,17 +2584,15 @@ var file_internal_commit_protocol_protocolpb_protocol_proto_goTypes = []any{
 	(*Poll)(nil),         // 16: tilelog.protocol.v1.Poll
 	(*Fence)(nil),        // 17: tilelog.protocol.v1.Fence
 	(*Append)(nil),       // 18: tilelog.protocol.v1.Append
-	(*Part)(nil),         // 19: tilelog.protocol.v1.Part
-	(*Fragment)(nil),     // 20: tilelog.protocol.v1.Fragment
-	(*Pull)(nil),         // 21: tilelog.protocol.v1.Pull
-	(*ReadTail)(nil),     // 22: tilelog.protocol.v1.ReadTail
-	(*Query)(nil),        // 23: tilelog.protocol.v1.Query
-	(*ReadSealed)(nil),   // 24: tilelog.protocol.v1.ReadSealed
-	(*ReadKeys)(nil),     // 25: tilelog.protocol.v1.ReadKeys
-	(*Response)(nil),     // 26: tilelog.protocol.v1.Response
-	(*Report)(nil),       // 27: tilelog.protocol.v1.Report
-	nil,                  // 28: tilelog.protocol.v1.Promises.EpochsEntry
-	(*Poll_Shard)(nil),   // 29: tilelog.protocol.v1.Poll.Shard
+	(*Pull)(nil),         // 19: tilelog.protocol.v1.Pull
+	(*ReadTail)(nil),     // 20: tilelog.protocol.v1.ReadTail
+	(*Query)(nil),        // 21: tilelog.protocol.v1.Query
+	(*ReadSealed)(nil),   // 22: tilelog.protocol.v1.ReadSealed
+	(*ReadKeys)(nil),     // 23: tilelog.protocol.v1.ReadKeys
+	(*Response)(nil),     // 24: tilelog.protocol.v1.Response
+	(*Report)(nil),       // 25: tilelog.protocol.v1.Report
+	nil,                  // 26: tilelog.protocol.v1.Promises.EpochsEntry
+	(*Poll_Shard)(nil),   // 27: tilelog.protocol.v1.Poll.Shard
 }
 var file_internal_commit_protocol_protocolpb_protocol_proto_depIdxs = []int32{
 	1,  // 0: tilelog.protocol.v1.Head.epoch:type_name -> tilelog.protocol.v1.Epoch
@@ -2828,43 +2609,41 @@ var file_internal_commit_protocol_protocolpb_protocol_proto_depIdxs = []int32{
 	16, // 11: tilelog.protocol.v1.Request.poll:type_name -> tilelog.protocol.v1.Poll
 	17, // 12: tilelog.protocol.v1.Request.fence:type_name -> tilelog.protocol.v1.Fence
 	18, // 13: tilelog.protocol.v1.Request.append:type_name -> tilelog.protocol.v1.Append
-	21, // 14: tilelog.protocol.v1.Request.pull:type_name -> tilelog.protocol.v1.Pull
+	19, // 14: tilelog.protocol.v1.Request.pull:type_name -> tilelog.protocol.v1.Pull
 	9,  // 15: tilelog.protocol.v1.Request.publish:type_name -> tilelog.protocol.v1.Checkpoint
-	22, // 16: tilelog.protocol.v1.Request.read_tail:type_name -> tilelog.protocol.v1.ReadTail
-	23, // 17: tilelog.protocol.v1.Request.query:type_name -> tilelog.protocol.v1.Query
-	25, // 18: tilelog.protocol.v1.Request.read_keys:type_name -> tilelog.protocol.v1.ReadKeys
-	24, // 19: tilelog.protocol.v1.Request.read_sealed:type_name -> tilelog.protocol.v1.ReadSealed
+	20, // 16: tilelog.protocol.v1.Request.read_tail:type_name -> tilelog.protocol.v1.ReadTail
+	21, // 17: tilelog.protocol.v1.Request.query:type_name -> tilelog.protocol.v1.Query
+	23, // 18: tilelog.protocol.v1.Request.read_keys:type_name -> tilelog.protocol.v1.ReadKeys
+	22, // 19: tilelog.protocol.v1.Request.read_sealed:type_name -> tilelog.protocol.v1.ReadSealed
 	15, // 20: tilelog.protocol.v1.Request.watch_promises:type_name -> tilelog.protocol.v1.Promises
-	28, // 21: tilelog.protocol.v1.Promises.epochs:type_name -> tilelog.protocol.v1.Promises.EpochsEntry
-	29, // 22: tilelog.protocol.v1.Poll.shards:type_name -> tilelog.protocol.v1.Poll.Shard
+	26, // 21: tilelog.protocol.v1.Promises.epochs:type_name -> tilelog.protocol.v1.Promises.EpochsEntry
+	27, // 22: tilelog.protocol.v1.Poll.shards:type_name -> tilelog.protocol.v1.Poll.Shard
 	1,  // 23: tilelog.protocol.v1.Fence.epoch:type_name -> tilelog.protocol.v1.Epoch
 	8,  // 24: tilelog.protocol.v1.Fence.bindings:type_name -> tilelog.protocol.v1.Binding
 	1,  // 25: tilelog.protocol.v1.Append.epoch:type_name -> tilelog.protocol.v1.Epoch
 	11, // 26: tilelog.protocol.v1.Append.chunk:type_name -> tilelog.protocol.v1.Chunk
-	19, // 27: tilelog.protocol.v1.Append.parts:type_name -> tilelog.protocol.v1.Part
-	20, // 28: tilelog.protocol.v1.Part.fragment:type_name -> tilelog.protocol.v1.Fragment
-	1,  // 29: tilelog.protocol.v1.Pull.epoch:type_name -> tilelog.protocol.v1.Epoch
-	22, // 30: tilelog.protocol.v1.Pull.read:type_name -> tilelog.protocol.v1.ReadTail
-	12, // 31: tilelog.protocol.v1.ReadTail.issuer_cursor:type_name -> tilelog.protocol.v1.IssuerCursor
-	0,  // 32: tilelog.protocol.v1.Response.refusal:type_name -> tilelog.protocol.v1.Refusal
-	27, // 33: tilelog.protocol.v1.Response.reports:type_name -> tilelog.protocol.v1.Report
-	11, // 34: tilelog.protocol.v1.Response.chunk:type_name -> tilelog.protocol.v1.Chunk
-	13, // 35: tilelog.protocol.v1.Response.copy_progress:type_name -> tilelog.protocol.v1.CopyProgress
-	15, // 36: tilelog.protocol.v1.Response.promises:type_name -> tilelog.protocol.v1.Promises
-	1,  // 37: tilelog.protocol.v1.Report.promised:type_name -> tilelog.protocol.v1.Epoch
-	8,  // 38: tilelog.protocol.v1.Report.bindings:type_name -> tilelog.protocol.v1.Binding
-	9,  // 39: tilelog.protocol.v1.Report.checkpoint:type_name -> tilelog.protocol.v1.Checkpoint
-	5,  // 40: tilelog.protocol.v1.Report.proposed_settings:type_name -> tilelog.protocol.v1.Settings
-	1,  // 41: tilelog.protocol.v1.Promises.EpochsEntry.value:type_name -> tilelog.protocol.v1.Epoch
-	1,  // 42: tilelog.protocol.v1.Poll.Shard.heartbeat:type_name -> tilelog.protocol.v1.Epoch
-	1,  // 43: tilelog.protocol.v1.Poll.Shard.unreachable:type_name -> tilelog.protocol.v1.Epoch
-	14, // 44: tilelog.protocol.v1.Replica.Call:input_type -> tilelog.protocol.v1.Request
-	26, // 45: tilelog.protocol.v1.Replica.Call:output_type -> tilelog.protocol.v1.Response
-	45, // [45:46] is the sub-list for method output_type
-	44, // [44:45] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	1,  // 27: tilelog.protocol.v1.Pull.epoch:type_name -> tilelog.protocol.v1.Epoch
+	20, // 28: tilelog.protocol.v1.Pull.read:type_name -> tilelog.protocol.v1.ReadTail
+	12, // 29: tilelog.protocol.v1.ReadTail.issuer_cursor:type_name -> tilelog.protocol.v1.IssuerCursor
+	0,  // 30: tilelog.protocol.v1.Response.refusal:type_name -> tilelog.protocol.v1.Refusal
+	25, // 31: tilelog.protocol.v1.Response.reports:type_name -> tilelog.protocol.v1.Report
+	11, // 32: tilelog.protocol.v1.Response.chunk:type_name -> tilelog.protocol.v1.Chunk
+	13, // 33: tilelog.protocol.v1.Response.copy_progress:type_name -> tilelog.protocol.v1.CopyProgress
+	15, // 34: tilelog.protocol.v1.Response.promises:type_name -> tilelog.protocol.v1.Promises
+	1,  // 35: tilelog.protocol.v1.Report.promised:type_name -> tilelog.protocol.v1.Epoch
+	8,  // 36: tilelog.protocol.v1.Report.bindings:type_name -> tilelog.protocol.v1.Binding
+	9,  // 37: tilelog.protocol.v1.Report.checkpoint:type_name -> tilelog.protocol.v1.Checkpoint
+	5,  // 38: tilelog.protocol.v1.Report.proposed_settings:type_name -> tilelog.protocol.v1.Settings
+	1,  // 39: tilelog.protocol.v1.Promises.EpochsEntry.value:type_name -> tilelog.protocol.v1.Epoch
+	1,  // 40: tilelog.protocol.v1.Poll.Shard.heartbeat:type_name -> tilelog.protocol.v1.Epoch
+	1,  // 41: tilelog.protocol.v1.Poll.Shard.unreachable:type_name -> tilelog.protocol.v1.Epoch
+	14, // 42: tilelog.protocol.v1.Replica.Call:input_type -> tilelog.protocol.v1.Request
+	24, // 43: tilelog.protocol.v1.Replica.Call:output_type -> tilelog.protocol.v1.Response
+	43, // [43:44] is the sub-list for method output_type
+	42, // [42:43] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_internal_commit_protocol_protocolpb_protocol_proto_init() }
@@ -2887,18 +2666,14 @@ func file_internal_commit_protocol_protocolpb_protocol_proto_init() {
 		(*Request_ReadSealed)(nil),
 		(*Request_WatchPromises)(nil),
 	}
-	file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[18].OneofWrappers = []any{
-		(*Part_Blocks)(nil),
-		(*Part_Fragment)(nil),
-	}
-	file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[25].OneofWrappers = []any{}
+	file_internal_commit_protocol_protocolpb_protocol_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc), len(file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,8 +19,6 @@ type batch struct {
 	// blocks holds the entries, as the submit nodes compressed them and the members store them.
 	blocks []byte
 	size   entrySize
-	// stripe is zero if every follower receives blocks.
-	stripe batchStripe
 	// issuers includes those of entries that no earlier batch of the term carries.
 	issuers [][]byte
 	head    protocol.Head
@@ -72,7 +70,6 @@ func (c *committer) cutBatch() {
 		return
 	}
 	c.advanceHead(timestamp, checksum)
-	b.stripe = c.replicator.stripeBlocks(b.blocks)
 	b.head, b.times.Sequenced = c.head, c.machine.readPreciseClock()
 	if c.mode.NeedsPut() {
 		b.frontier = c.frontier.Encode()

@@ -56,8 +56,6 @@ type follower struct {
 	replicationCount, publicationCount, epochQueryCount int
 	// sentTimestamp is that of the last head sent, or zero if no append may be pipelined after it.
 	sentTimestamp ct.Timestamp
-	// maxSentTimestamp is the highest sentTimestamp. A batch up to it is repeated whole.
-	maxSentTimestamp ct.Timestamp
 }
 
 // newFollowers returns the current boot of each reachable member.

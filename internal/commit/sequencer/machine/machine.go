@@ -32,8 +32,6 @@ type Limits struct {
 	QueueBytes int
 	// BatchBytes bounds a batch and an append. A full batch waits for no round.
 	BatchBytes int
-	// StripedBytes is the least length of a batch that is sent in fragments.
-	StripedBytes int
 	// UnpublishedBytes bounds a shard's unpublished batches.
 	UnpublishedBytes int
 	// RetainedBytes bounds the published batches that all shards together keep for lagging members, each for at most retentionDuration.
@@ -56,11 +54,10 @@ type WindowLimit struct {
 var DefaultLimits = Limits{
 	BatchInterval:    14 * time.Millisecond,
 	PipelineDepth:    8,
-	QueueBytes:       96 << 20,  // 2 s
-	BatchBytes:       4 << 20,   // 80 ms
-	StripedBytes:     256 << 10, // 5 ms. The bytes that it saves take 3 ms at 1 Gbit/s, which outweighs the added hop.
-	UnpublishedBytes: 64 << 20,  // 1.3 s
-	RetainedBytes:    64 << 20,  // 1.3 s
+	QueueBytes:       96 << 20, // 2 s
+	BatchBytes:       4 << 20,  // 80 ms
+	UnpublishedBytes: 64 << 20, // 1.3 s
+	RetainedBytes:    64 << 20, // 1.3 s
 	UnsealedCount:    32 * ct.SegmentSize,
 	Window:           WindowLimit{Duration: 3 * time.Second, MinKeyCount: 1 << 16, MaxKeyCount: 400_000},
 	LoadedWindow:     WindowLimit{Duration: 3 * time.Second, MinKeyCount: 1 << 14, MaxKeyCount: protocol.MaxReadKeyCount},

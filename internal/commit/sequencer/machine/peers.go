@@ -38,12 +38,11 @@ type peer struct {
 	// returnTime is that of the first success since the last failure.
 	returnTime time.Time
 	// downTime is when the membership table last listed the failing node as down.
-	downTime                        time.Time
-	bootID                          protocol.BootID
-	acceptsBlocks, acceptsFragments bool
-	clock                           time.Time
-	reports                         map[ct.ShardName]protocol.Report
-	stripeBackoff                   stripeBackoff
+	downTime      time.Time
+	bootID        protocol.BootID
+	acceptsBlocks bool
+	clock         time.Time
+	reports       map[ct.ShardName]protocol.Report
 }
 
 func (p *peer) estimateClock(now time.Time) time.Time { return p.clock.Add(now.Sub(p.answerTime)) }
@@ -168,7 +167,7 @@ func (m *Machine) pollPeer(name topology.NodeName, shards []*shard) {
 			p.minRoundTrip = p.roundTrip
 		}
 		p.bootID, p.clock = protocol.BootID(response.BootId), ct.Timestamp(response.Clock).Time()
-		p.acceptsBlocks, p.acceptsFragments = response.AcceptsBlocks, response.AcceptsFragments
+		p.acceptsBlocks = response.AcceptsBlocks
 		clear(p.reports)
 		for i, s := range shards {
 			if report, err := protocol.ParseReport(name, response, i); err == nil {

@@ -198,43 +198,27 @@ func (r *replicator) getAppendLength(size entrySize) int {
 // sendBatches sends a prefix of batches as one append.
 func (r *replicator) sendBatches(f *follower, batches []*batch) {
 	getLength := func(b *batch) int { return b.length - b.size.getCost() + r.getAppendLength(b.size) }
-	count, length := 1, getLength(batches[0])
-	for ; count < len(batches); count++ {
-		if length += getLength(batches[count]); length > r.machine.Limits.BatchBytes {
+	first := batches[0]
+	chunk := &protocolpb.Chunk{Start: uint64(first.start), Blocks: slices.Clip(first.blocks), Issuers: slices.Clip(first.issuers)}
+	head, length := first.head, getLength(first)
+	for _, b := range batches[1:] {
+		if length += getLength(b); length > r.machine.Limits.BatchBytes {
 			break
 		}
-	}
-	operation, head := r.newAppend(f, batches[:count]), batches[count-1].head
-	f.sentTimestamp, f.maxSentTimestamp = head.Timestamp, max(f.maxSentTimestamp, head.Timestamp)
-	isPipelined, isStriped := f.replicationCount > 1, len(operation.Parts) > 0
-	r.callFollower(f, &protocolpb.Request{Operation: &protocolpb.Request_Append{Append: operation}}, func(response *protocolpb.Response, err error) {
-		if isStriped {
-			r.recordStripeResult(f, head, response, err)
-		}
-		if r.finishWrite(f, response, err, isPipelined) {
-			r.recordAcceptedHead(f, head, response)
-		}
-	})
-}
-
-func (r *replicator) newAppend(f *follower, batches []*batch) *protocolpb.Append {
-	chunk := &protocolpb.Chunk{Start: uint64(batches[0].start)}
-	operation := &protocolpb.Append{Epoch: r.epoch.Encode(), Chunk: chunk, Head: batches[len(batches)-1].head.Encoded, Parts: r.listParts(f, batches)}
-	for _, b := range batches {
-		chunk.Issuers = append(chunk.Issuers, b.issuers...)
-	}
-	if operation.Parts != nil {
-		return operation
-	}
-	chunk.Blocks = slices.Clip(batches[0].blocks)
-	for _, b := range batches[1:] {
-		chunk.Blocks = append(chunk.Blocks, b.blocks...)
+		chunk.Blocks, chunk.Issuers, head = append(chunk.Blocks, b.blocks...), append(chunk.Issuers, b.issuers...), b.head
 	}
 	if !f.acceptsBlocks {
 		chunk.Entries, _ = block.Decompress(chunk.Blocks) // After an error, the member refuses the head.
 		chunk.Blocks = nil
 	}
-	return operation
+	f.sentTimestamp = head.Timestamp
+	isPipelined := f.replicationCount > 1
+	operation := &protocolpb.Request_Append{Append: &protocolpb.Append{Epoch: r.epoch.Encode(), Chunk: chunk, Head: head.Encoded}}
+	r.callFollower(f, &protocolpb.Request{Operation: operation}, func(response *protocolpb.Response, err error) {
+		if r.finishWrite(f, response, err, isPipelined) {
+			r.recordAcceptedHead(f, head, response)
+		}
+	})
 }
 
 func (r *replicator) recordAcceptedHead(f *follower, head protocol.Head, response *protocolpb.Response) {
