@@ -19,7 +19,7 @@ No schedule forked a shard that stays synchronous on an intact bucket. Findings 
 | 8. Stop | An import beside an open ring kept generation 0, below the record's. The publisher would end every term. | A creation always claims a generation. | `TestImportBesideAnOpenRingClaimsAGeneration` |
 | 9. Stop | Disks with a `detaching` head are restored after the shard has entered again. Takeovers asked for the command, which the ring then refuses. | A head before the ring's is no obstacle. | `TestDetachingHeadFromBeforeTheRingsHeadStopsNothing` |
 | 10. Stale read | O1 runs beside a running majority that has no sequencer at that moment, and selects another write set. The former one keeps serving its checkpoint. | O1 keeps a running write set. | `TestRebuildKeepsARunningWriteSet` |
-| 11. Final stop | Members restart during a copy from the bucket. Each read of the bucket counted as progress, although the chunk was refused, so the takeover never ended and kept sending heartbeats. | It ends once no majority has its boot IDs. | `TestCopyFromTheBucketEndsIfItsMembersRestart` |
+| 11. Final stop | Members restart during a copy from the bucket. Each read of the bucket counted as progress, although the chunk was refused, so the takeover never ended and kept sending heartbeats. | A repeated read is no progress. The first fix looked only at boot IDs, and missed lost appends. | `TestCopyFromTheBucketEndsIfItsMembersRestart` |
 | 12. Fork | One read of the tail's suffix is corrupt, and gives another root. The tail seemed divergent. Beside a restored bucket, the ring's older head was adopted; an intact one got a gap. | Two reads must give the same wrong root, from two members if possible. | `TestCorruptReadOfTheTailIsNoDivergence` |
 
 Reading found 1 to 6, 8 and 9, and `TestRandomRestoresWithMemory` found 11 and 12. `TestRandomSynchronousOperations` found 7 and 10, and **a mistake in the first fix of 6**: a term whose first size equalled the process's greatest never gave it to the writer,
@@ -32,7 +32,7 @@ and could wait for good. One seed in 4,000 showed that; `TestTakeoverIntoAFullRi
 - **The wait of 5 s is no guarantee.** A member that fails after the term has started gets 1 s in each fence, and a handover does not wait at all.
 - A takeover that is refused although every member answers claims the ring again about once a second. Such a copy of the cluster can depose a synchronous original, which is the stated case of two copies.
 - If the lock and every member return to before an import's cutover, while a former member has a tail, `recover` and `import cutover` name each other. `recover --from-mirror` works.
-- Finding 6 remains for a process that has never seen a positive size, and finding 11 for a majority that answers the sequencer's polls and loses each of its appends.
+- Finding 6 remains for a process that has never seen a positive size.
 
 ## Schedules and mutations
 

@@ -329,3 +329,21 @@ func TestCopyFromTheBucketEndsIfItsMembersRestart(t *testing.T) {
 	w.holdMessages(func(m message) bool { return m.from == sequencer && m.to == sequencer && m.getAppend() != nil })
 	w.expect(w.obtainReceipts(1, 30*time.Second), "a receipt")
 }
+
+func TestCopyFromTheBucketEndsIfItsAppendsAreLost(t *testing.T) {
+	t.Parallel()
+	w := startIdleSynchronousWorld(t)
+	restoreCluster := w.backUpCluster()
+	w.growPastTiles()
+	restoreCluster(w.hosts...)
+	startHosts(w.hosts...)
+	w.mirror.areTilesBlocked = false
+	var sequencer *host
+	w.holdMessages(func(m message) bool {
+		if m.getAppend() != nil && sequencer == nil {
+			sequencer = m.from
+		}
+		return m.getAppend() != nil && m.from == sequencer
+	})
+	w.expect(w.obtainReceipts(1, 30*time.Second), "a receipt from another node")
+}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 )
@@ -18,9 +20,10 @@ func (r *replicator) startMirrorCopy(f *follower) {
 	read := &protocolpb.ReadTail{Start: uint64(f.nextSize), End: uint64(r.adopted.Size), IssuerCursor: f.issuerCursor, AcceptsBlocks: true}
 	pull := &protocolpb.Pull{Epoch: r.epoch.Encode(), Read: read}
 	f.pendingPull, f.source, f.hasCopiedMirror = pull, nil, true
-	r.mirrorReadCount++
+	stepCount := r.takeover.recordMirrorRead(f, read)
+	r.mirrorReadCount += stepCount
 	r.env.ReadMirrorTail(r.signer.Name, *r.takeover.ringState, read, mirrorReadTimeout, func(chunk *protocolpb.Chunk, err error) {
-		r.mirrorReadCount--
+		r.mirrorReadCount -= stepCount
 		switch {
 		case r.err != nil:
 			return
@@ -28,11 +31,23 @@ func (r *replicator) startMirrorCopy(f *follower) {
 		case err != nil:
 			r.fail(fmt.Errorf("no member has the entries from %d on, and the mirror does not supply them: %w", read.Start, err))
 		default:
-			f.copyStepCount++
+			f.copyStepCount += stepCount
 			r.forwardChunk(f, pull, chunk, r.newPullCallback(f, pull, protocol.Head{}))
 		}
 		r.shard.advance()
 	})
+}
+
+// recordMirrorRead returns 1 if read is progress, and 0 if it repeats a chunk that f has not stored.
+func (t *takeover) recordMirrorRead(f *follower, read *protocolpb.ReadTail) (stepCount int) {
+	if proto.Equal(t.lastMirrorReads[f], read) {
+		return 0
+	}
+	if t.lastMirrorReads == nil {
+		t.lastMirrorReads = map[*follower]*protocolpb.ReadTail{}
+	}
+	t.lastMirrorReads[f] = read
+	return 1
 }
 
 // describeRefusals names the likely cause of a write set's refusals.

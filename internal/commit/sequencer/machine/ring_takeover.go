@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/commit/ring"
 	"navarretrust.example/tilelog/internal/commit/sequencer/verdict"
 	"navarretrust.example/tilelog/internal/format/ct"
@@ -24,6 +25,8 @@ type ringTakeover struct {
 	ringState *ring.State
 	// distantCommits are what a cold start has learned from the standbys and the outside evidence.
 	distantCommits []verdict.CommittedTree
+	// lastMirrorReads has each follower's last read of the bucket.
+	lastMirrorReads map[*follower]*protocolpb.ReadTail
 	// isEnteringMode asks for a claim that an asynchronous tail would not need.
 	isEnteringMode bool
 	// isDetaching is set only for the operator's command that continues without the bucket.

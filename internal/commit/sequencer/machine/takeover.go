@@ -398,18 +398,11 @@ func (t *takeover) waitWhileCopying(condition func() bool) error {
 		hasProgressed := t.waitUntil(2*callTimeout, func() bool {
 			return condition() || t.replicator.countCopySteps() > progress || t.committer.claim != claim
 		})
-		// A read of the mirror counts as progress, also if its member then refuses the chunk.
-		hasLostMajority := t.isAdoptedFromRing && !condition() && !t.head.Membership.HasMajority(t.hasSameBoot)
-		if hasLostMajority || !hasProgressed && (!claim.isPending && t.replicator.mirrorReadCount == 0 || t.err != nil) {
+		if !hasProgressed && (!claim.isPending && t.replicator.mirrorReadCount == 0 || t.err != nil) {
 			return errors.New("waiting for a majority of the write set and the lock to commit the adopted tail")
 		}
 	}
 	return nil
-}
-
-func (t *takeover) hasSameBoot(member topology.NodeName) bool {
-	f := t.replicator.findFollower(member)
-	return f != nil && !f.hasRestarted
 }
 
 // hasLostAdoptedTail reports whether every holder of the adopted tail went silent before it
