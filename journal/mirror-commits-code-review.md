@@ -14,7 +14,7 @@ No schedule forked a shard that stays synchronous on an intact bucket. Findings 
 | 3. Fork | b shows that the ring is behind, the claim records it, and b fails. The same takeover ignored its own record, resumed from the ring, and cleared the record. | The record binds its takeover. | `TestEvidenceInTheClaimBindsItsOwnTakeover` |
 | 4. Fork | Memory and the bucket are restored, and a source is ahead. C5 ended the term, but the next takeover was a failover, which asks no source. It signed. | The source's checkpoint becomes the `RequiredHead`. | `TestSourceAheadOfRestoredMemoryAndBucketStopsSignatures` |
 | 5. Final stop | Disks are restored, and a witness states a false size once. The claim recorded that the ring is behind, which only a head clears. T7 and O1 then both refused. | A claim records no unsigned size. | `TestWitnessWithAFalseSizeDoesNotMarkTheRing` |
-| 6. Stop | The scrub finds a lost tile, and the term ends before an object says so. The next term took the size 0 for an outdated value, and waited for the tiles after one lap. | A process remembers its greatest size. | `TestLossOfTilesBeforeATakeoverStopsNoCommits` |
+| 6. Stop | The scrub finds a lost tile, and the term ends before an object says so. The next term took the size 0 for an outdated value, and waited for the tiles after one lap. | The uploader says whether it has read the bucket in this term, and its size then replaces the ring's. The first fix remembered a process's greatest size, and missed a new process. | `TestLossOfTilesBeforeATakeoverStopsNoCommits` |
 | 7. Lost writability | `status` reported a complete bucket up to 12 s before a header did. After a loss of every machine in that time, O1 refused. | It reports the header, and an idle shard writes one within 1 s. | `TestBucketThatIsReportedAsCompleteCanBeRebuiltFrom` |
 | 8. Stop | An import beside an open ring kept generation 0, below the record's. The publisher would end every term. | A creation always claims a generation. | `TestImportBesideAnOpenRingClaimsAGeneration` |
 | 9. Stop | Disks with a `detaching` head are restored after the shard has entered again. Takeovers asked for the command, which the ring then refuses. | A head before the ring's is no obstacle. | `TestDetachingHeadFromBeforeTheRingsHeadStopsNothing` |
@@ -32,7 +32,6 @@ and could wait for good. One seed in 4,000 showed that; `TestTakeoverIntoAFullRi
 - **The wait of 5 s is no guarantee.** A member that fails after the term has started gets 1 s in each fence, and a handover does not wait at all.
 - A takeover that is refused although every member answers claims the ring again about once a second. Such a copy of the cluster can depose a synchronous original, which is the stated case of two copies.
 - If the lock and every member return to before an import's cutover, while a former member has a tail, `recover` and `import cutover` name each other. `recover --from-mirror` works.
-- Finding 6 remains for a process that has never seen a positive size.
 
 ## Schedules and mutations
 

@@ -12,7 +12,7 @@ Now each header has `covered_size`, `first_entry`, and the **extents** between `
 
 | Detail | Reason |
 |---|---|
-| `SetCoveredSize` never lowers the size. `ResetCoveredSize` does. | A new process knows the size 0. Taking it would make the bucket incomplete, and so waive R7. |
+| `SetCoveredSize` never lowers the size. `SetCoveredSize` does. | A new process knows the size 0. Taking it would make the bucket incomplete, and so waive R7. |
 | An incomplete bucket lists only the last 128 objects. | With all 256, the ring would be full at the moment when the bucket becomes complete. |
 | Only heads drop extents. | A head is durable on a majority. A claim may come from members that have lost those entries. |
 | An object that replaces an extent of the last **confirmed** header is not pipelined. | R7 as designed allows it once the tiles cover the extent. If the object becomes an orphan, the chain's last header has the older `covered_size`, and names entries that are gone (`PIPELINE_OVER_EXTENT`). |

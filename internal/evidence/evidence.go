@@ -51,7 +51,7 @@ type mirrorShard interface {
 	RepairTiles(ctx context.Context, checkpoint ct.Checkpoint, firstTile ct.Tile) (missingCount int, _ error)
 	ReadTail(context.Context, ring.State, *protocolpb.ReadTail) (*protocolpb.Chunk, error)
 	TakeRegression() bool
-	GetMirroredSize() ct.TreeSize
+	GetMirroredSize() (_ ct.TreeSize, isKnown bool)
 	GetCheckpointTimestamp() (_ ct.Timestamp, isUnfilled bool)
 	RefreshCheckpointTimestamp(context.Context)
 	ForgetState()

@@ -18,9 +18,9 @@ func (s *Service) ReadMirrorSize(ctx context.Context, name ct.ShardName) (size c
 }
 
 // GetMirroredSize implements machine.Environment.GetMirroredSize.
-func (s *Service) GetMirroredSize(name ct.ShardName) ct.TreeSize {
+func (s *Service) GetMirroredSize(name ct.ShardName) (_ ct.TreeSize, isKnown bool) {
 	if target := s.shards.Get(name).mirror; target != nil {
 		return target.GetMirroredSize()
 	}
-	return 0
+	return 0, false
 }

@@ -113,9 +113,9 @@ func (c *components) fetchEvidence(ctx context.Context, shard ct.ShardName) (mac
 	return c.evidence.FetchEvidence(ctx, shard)
 }
 
-func (c *components) getMirroredSize(shard ct.ShardName) ct.TreeSize {
+func (c *components) getMirroredSize(shard ct.ShardName) (_ ct.TreeSize, isKnown bool) {
 	if c.evidence == nil {
-		return 0
+		return 0, false
 	}
 	return c.evidence.GetMirroredSize(shard)
 }

@@ -88,17 +88,9 @@ func (w *Writer) GetLastError() error { return w.lastError }
 // Close stops all requests and callbacks. A PUT that was sent may still take effect.
 func (w *Writer) Close() { w.isClosed = true }
 
-// SetCoveredSize records that the bucket's tiles and issuers hold every entry below size. It ignores a smaller size than it knows.
+// SetCoveredSize records that the bucket's tiles and issuers hold every entry below size. A smaller size
+// than before means a loss of tiles, and may make the bucket incomplete.
 func (w *Writer) SetCoveredSize(size ct.TreeSize) {
-	wasFull := w.IsFull()
-	w.coveredSize = max(w.coveredSize, size)
-	if wasFull {
-		w.ring.env.After(0, w.notify)
-	}
-}
-
-// ResetCoveredSize is SetCoveredSize after the bucket has lost tiles. It may make the bucket incomplete.
-func (w *Writer) ResetCoveredSize(size ct.TreeSize) {
 	w.last.coverage = w.getCoverage()
 	w.coveredSize = size
 	w.ring.env.After(0, w.notify)

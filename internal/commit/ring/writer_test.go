@@ -268,8 +268,6 @@ func TestIncompleteBucketDoesNotWait(t *testing.T) {
 	writer.commit(4)
 	require.True(t, f.find(0).IsComplete() && writer.IsFull())
 	writer.SetCoveredSize(0)
-	require.True(t, writer.IsFull(), "a stale size does not waive R7")
-	writer.ResetCoveredSize(0)
 	writer.commit(20)
 	require.False(t, f.find(0).IsComplete())
 	_, err = state.ReadRun(t.Context(), f.bucket, 126)

@@ -109,9 +109,9 @@ func (e environment) FetchMirrorEvidence(shard ct.ShardName, timeout time.Durati
 	})
 }
 
-func (e environment) GetMirroredSize(shard ct.ShardName) ct.TreeSize {
+func (e environment) GetMirroredSize(shard ct.ShardName) (_ ct.TreeSize, isKnown bool) {
 	if e.options.GetMirroredSize == nil {
-		return 0
+		return 0, false
 	}
 	return e.options.GetMirroredSize(shard)
 }

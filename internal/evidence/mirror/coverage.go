@@ -11,6 +11,8 @@ type coverage struct {
 	mutex sync.Mutex
 	// size is that of the last tree that was uploaded, or found in the bucket.
 	size ct.TreeSize
+	// isKnown is false until this process's term has read the bucket.
+	isKnown bool
 	// incompleteGroups has the first tile of each group in which RepairTiles has found, and not yet replaced, a missing tile.
 	incompleteGroups map[ct.Tile]bool
 }
@@ -18,7 +20,13 @@ type coverage struct {
 func (c *coverage) setSize(size ct.TreeSize) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.size = size
+	c.size, c.isKnown = size, true
+}
+
+func (c *coverage) forgetSize() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.size, c.isKnown = 0, false
 }
 
 func (c *coverage) setGroupIncomplete(firstTile ct.Tile, isIncomplete bool) {
@@ -35,11 +43,11 @@ func (c *coverage) setGroupIncomplete(firstTile ct.Tile, isIncomplete bool) {
 }
 
 // GetMirroredSize implements machine.Environment.GetMirroredSize. It may overlap with any call.
-func (s *Shard) GetMirroredSize() ct.TreeSize {
+func (s *Shard) GetMirroredSize() (_ ct.TreeSize, isKnown bool) {
 	s.coverage.mutex.Lock()
 	defer s.coverage.mutex.Unlock()
 	if len(s.coverage.incompleteGroups) > 0 {
-		return 0
+		return 0, s.coverage.isKnown
 	}
-	return s.coverage.size
+	return s.coverage.size, s.coverage.isKnown
 }

@@ -244,8 +244,8 @@ func (s *Shard) Upload(ctx context.Context, checkpoint ct.Checkpoint) error {
 }
 
 // ForgetState discards what this uploader knows of the bucket, which another one will change. It must not overlap with Upload.
-// GetMirroredSize keeps its result, because the next term, which may already have read it, takes a fall for a restore.
 func (s *Shard) ForgetState() {
+	s.coverage.forgetSize()
 	s.state = nil
 	s.confirmation.Store(nil)
 }

@@ -3,13 +3,13 @@ package simulation
 import "navarretrust.example/tilelog/internal/format/ct"
 
 // GetMirroredSize lets the tiles follow the last signature at once, while this process can upload them.
-func (p *process) GetMirroredSize(shard ct.ShardName) ct.TreeSize {
+func (p *process) GetMirroredSize(shard ct.ShardName) (_ ct.TreeSize, isKnown bool) {
 	m := p.world.mirror
 	if m == nil || shard != shardName || p.lacksMirror {
-		return 0
+		return 0, false
 	}
 	if !m.isDown && !m.areTilesBlocked && !p.isMirrorBlocked {
 		m.tileSize = max(m.tileSize, min(p.world.checker.lastSigned.Size, ct.TreeSize(len(p.world.checker.entries))))
 	}
-	return m.tileSize
+	return m.tileSize, !m.isDown && !p.isMirrorBlocked
 }

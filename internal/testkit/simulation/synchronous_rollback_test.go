@@ -205,15 +205,17 @@ func TestFailingTakeoversDoNotFillTheRing(t *testing.T) {
 
 func TestLossOfTilesBeforeATakeoverStopsNoCommits(t *testing.T) {
 	t.Parallel()
-	w := startWorldWithSmallRing(t)
-	w.runFor(13 * time.Second)
-	w.mirror.tileSize, w.mirror.areTilesBlocked, w.checker.isBucketIntact = 0, true, false
-	w.findSequencer().startTakeover()
-	for range 2 * w.limits.Ring.SlotCount {
-		w.runFor(time.Second)
-		w.expectReceipts(1)
+	for _, endTerm := range []func(*host){(*host).startTakeover, (*host).crash} {
+		w := startWorldWithSmallRing(t)
+		w.runFor(13 * time.Second)
+		w.mirror.tileSize, w.mirror.areTilesBlocked, w.checker.isBucketIntact = 0, true, false
+		endTerm(w.findSequencer())
+		for range 2 * w.limits.Ring.SlotCount {
+			w.runFor(time.Second)
+			w.expectReceipts(1)
+		}
+		w.expect(w.violation != nil || !w.findSequencer().getStatus().Mirror.IsComplete, "an incomplete bucket")
 	}
-	w.expect(!w.findSequencer().getStatus().Mirror.IsComplete, "an incomplete bucket")
 }
 
 func TestNodeWithAnotherPrefixDoesNotTakeOver(t *testing.T) {

@@ -26,17 +26,14 @@ type ringCommitter struct {
 	isClosed bool
 	// suffix has the entries before the next batch that no object has.
 	suffix ring.Commit
-	// mirroredSize is the last result of Environment.GetMirroredSize.
-	mirroredSize ct.TreeSize
+	// mirroredSize is the last known result of Environment.GetMirroredSize, or nil.
+	mirroredSize *ct.TreeSize
 	// These are the timestamps of the term's last head that was sent, and that the ring has confirmed.
 	sentTimestamp, confirmedTimestamp ct.Timestamp
 }
 
 func (r *ringCommitter) attachWriter(writer *ring.Writer, id protocol.RingID) {
 	r.writer, r.ringID, r.mirror.lastError = writer, id, nil
-	if size := r.env.GetMirroredSize(r.signer.Name); size < r.mirror.maxMirroredSize {
-		writer.ResetCoveredSize(size)
-	}
 	writer.SetCallback(r.shard.advance)
 	if r.err != nil {
 		r.closeWriter()
@@ -89,15 +86,12 @@ func (r *ringCommitter) advanceRing() {
 	}
 }
 
-// refreshCoveredSize takes a fall for a loss of tiles. A value below the ring's may merely be outdated.
+// refreshCoveredSize lets the bucket's present state replace the ring's record, also after a loss of tiles.
 func (r *ringCommitter) refreshCoveredSize() {
-	size := r.env.GetMirroredSize(r.signer.Name)
-	if size < r.mirroredSize {
-		r.writer.ResetCoveredSize(size)
-	} else if size > r.mirroredSize {
+	if size, isKnown := r.env.GetMirroredSize(r.signer.Name); isKnown && (r.mirroredSize == nil || size != *r.mirroredSize) {
+		r.mirroredSize = new(size)
 		r.writer.SetCoveredSize(size)
 	}
-	r.mirroredSize, r.mirror.maxMirroredSize = size, max(r.mirror.maxMirroredSize, size)
 }
 
 func (r *ringCommitter) recordConfirmation() {

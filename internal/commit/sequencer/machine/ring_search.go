@@ -10,7 +10,6 @@ import (
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/ring"
 	"navarretrust.example/tilelog/internal/commit/sequencer/verdict"
-	"navarretrust.example/tilelog/internal/format/ct"
 )
 
 const (
@@ -28,8 +27,6 @@ type ringAccess struct {
 	isOpened bool
 	// lastError is that of the bucket's last use by this process.
 	lastError error
-	// maxMirroredSize lets a term notice a fall of Environment.GetMirroredSize that no object has recorded.
-	maxMirroredSize ct.TreeSize
 	// majorityTime is since when only a majority of the members has answered, or zero.
 	majorityTime time.Time
 	// refusal is why that majority did not suffice. It stands until refusalExpiry.
