@@ -33,7 +33,7 @@ Two to four runs shared three cores, so no duration here is a benchmark. Three m
 | Finding | Status |
 |---|---|
 | A search of all 256 keys sent each read three more times if it took over 400 ms. On a saturated service, restored disks waited for over 90 s, and `recover --from-mirror` failed twice in a row. | Repeats now count against the limit of 64 requests. The next run with that seed passed. |
-| That limit applies to each node and shard, and a search that times out keeps nothing. With versitygw on a fifth of a core, five nodes with a restored bucket waited for over 3 minutes, until other load ended. Several rebuilds needed a second or third command. | Open, in the known issues. A limit for the whole process, or a search that keeps its reads, should fix it. |
+| That limit applies to each node and shard, and a search that times out keeps nothing. With versitygw on a fifth of a core, five nodes with a restored bucket waited for over 3 minutes, until other load ended. Several rebuilds needed a second or third command. | A search now starts with 8 reads, and follows their queue delay. `TestConcurrentSearchesOfASaturatedServiceSucceed` fails without that; the run was not repeated. A search without a hint takes 8 round trips instead of 5. |
 | Disks from before a change of the bucket do not resume. `status` advised the former mirror or `mirror detach`, which both risk a fork. That command refused, with an empty reason. | Both messages and the runbook now name `recover --from-mirror`, which worked. |
 | Beside an old cluster that still commits, a rebuild can lose every race for the ring. | It is safe, and the runbook now has the remedy. |
 | An emptied bucket and a cold start need `recover`, but the runbook promised no command. | The runbook is corrected. |

@@ -15,6 +15,10 @@ const (
 	maxWindowCount = 2
 	// hedgedCopyCount requests are sent at once for each read on a failover's critical path. The first answer counts.
 	hedgedCopyCount = 2
+	// A search of every key starts with minReadLimit reads at a time. Each answer within maxQueueDelay of the fastest permits
+	// one more, and each later one takes one away, so that all nodes' searches together do not queue past their timeouts.
+	minReadLimit  = 8
+	maxQueueDelay = 500 * time.Millisecond
 	// FindRequestCount is the number of requests with which Find starts, given a hint and the default options.
 	FindRequestCount = hedgedCopyCount * 3 * defaultMaxInFlight
 )
@@ -22,7 +26,7 @@ const (
 // Find yields the end of the chain (R2), and the tags that a claim needs (R4). If hint is the number of a recently
 // confirmed object, that takes one round trip. With 0 or a bad hint, or at any sign of a restore, it reads every header.
 func (r *Ring) Find(hint uint64, callback func(State, error)) {
-	s := &search{ring: r, callback: callback, reads: make([]slotRead, r.options.SlotCount), isExhaustive: hint == 0}
+	s := &search{ring: r, callback: callback, reads: make([]slotRead, r.options.SlotCount), isExhaustive: hint == 0, readLimit: minReadLimit, minReadDuration: AnswerTimeout}
 	r.watchAnswers(&s.lastAnswerTime, func() { s.finish(State{}, newTimeoutError(s.lastError)) })
 	sendHedged(s, hedgedCopyCount, func(callback func(map[int]Version, error)) { r.options.Store.ListSlots(AnswerTimeout, callback) },
 		func(listing map[int]Version) {
@@ -61,9 +65,26 @@ type search struct {
 	isExhaustive                   bool
 	// requestCount is the number of requests in flight, including the repeated ones.
 	requestCount int
+	// readLimit bounds activeCount if isExhaustive.
+	readLimit       int
+	minReadDuration time.Duration
 
 	lastAnswerTime time.Time
 	lastError      error
+}
+
+func (s *search) adjustReadLimit(readDuration time.Duration) {
+	s.minReadDuration = min(s.minReadDuration, readDuration)
+	if readDuration-s.minReadDuration < maxQueueDelay {
+		s.readLimit = min(s.readLimit+1, maxParallelRequests)
+	} else {
+		s.readLimit = max(s.readLimit-1, minReadLimit)
+	}
+}
+
+// mayRepeat is false for a read that may only be waiting behind the others.
+func (s *search) mayRepeat(age time.Duration) bool {
+	return !s.isExhaustive || !s.isListed || s.requestCount < s.readLimit && age >= s.minReadDuration+hedgeDelay
 }
 
 // sendHedged repeats a read until one attempt succeeds.
@@ -90,11 +111,10 @@ func sendHedged[Value any](s *search, copyCount int, send func(func(Value, error
 	for range copyCount {
 		sendAttempt()
 	}
-	// Reads that wait behind each other are not repeated, which would multiply the load of a saturated service.
-	remainingCount := maxReadAttempts - copyCount
+	remainingCount, startTime := maxReadAttempts-copyCount, s.ring.env.Now()
 	var repeatAttempt func()
 	repeatAttempt = func() {
-		if s.requestCount < maxParallelRequests {
+		if s.mayRepeat(s.ring.env.Now().Sub(startTime)) {
 			remainingCount--
 			sendAttempt()
 		}
@@ -111,7 +131,11 @@ func (s *search) readSlot(slot, maxBytes, copyCount int) {
 	read := &s.reads[slot]
 	*read = slotRead{startStep: s.step}
 	send := func(callback func(Object, error)) {
-		s.ring.options.Store.GetSlot(slot, maxBytes, AnswerTimeout, callback)
+		sendTime := s.ring.env.Now()
+		s.ring.options.Store.GetSlot(slot, maxBytes, AnswerTimeout, func(object Object, err error) {
+			s.adjustReadLimit(s.ring.env.Now().Sub(sendTime))
+			callback(object, err)
+		})
 	}
 	sendHedged(s, copyCount, send, func(object Object) {
 		s.activeCount--
@@ -193,7 +217,7 @@ func (s *search) readAllSlots() {
 		return
 	}
 	for slot := range s.reads {
-		if !s.reads[slot].isStarted() && s.activeCount < maxParallelRequests {
+		if !s.reads[slot].isStarted() && s.activeCount < s.readLimit {
 			s.readSlot(slot, typicalHeaderBytes, 1)
 		}
 	}

@@ -16,7 +16,7 @@ func TestHintSavesRoundTrips(t *testing.T) {
 	writer := f.takeOver()
 	writer.commitCovered(600)
 	end := writer.getNumber()
-	for hint, roundTripCount := range map[uint64]int{end: 1, end - 6: 1, end - 14: 2, end - 256: 1, end - 100: 6, end + 50: 6, 0: 5} {
+	for hint, roundTripCount := range map[uint64]int{end: 1, end - 6: 1, end - 14: 2, end - 256: 1, end - 100: 6, end + 50: 6, 0: 8} {
 		start := f.now
 		require.Equal(t, end, f.find(hint).Number)
 		require.Equal(t, time.Duration(roundTripCount)*f.network.MedianLatency, f.now.Sub(start), "hint %d", hint)
