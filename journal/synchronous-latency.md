@@ -61,3 +61,14 @@ lost issuance seconds at 24,000/s on four nodes, for a commit latency of 330 and
 The hold is now **1.75 s, with the old 1.25 s**. That leaves 250 ms of a CA's 2 s for the network and the signature, and 150 ms before HAProxy's long attempt, which is now 1.9 s.
 
 HAProxy keeps its two attempts of 900 ms: the first outlasts 99.9% of the commits, and the second ends after a typical takeover. Its limit of pending submissions rose from 24,000 to 43,000, which a takeover can accumulate.
+
+## On real processes
+
+`worst-day --short --cores-per-node 4` on one idle 32-core machine at d8acedd, with the test bucket. The host withheld at most 3% of its time, and every receipt was verified. [The manual](../docs/performance.md#the-mirror) has the table.
+
+Without a fault, the p99 was 514 ms, and nothing took 2 s. A pause, a cut and a lost site cost at most 0.05 s, with write gaps of 1.3 to 1.7 s. **A crash missed its goal in three runs of four:** 1.26, 0.16, 0.29 and 0.36 s.
+
+A crash differs from a pause in that the dead node's clients move at once, so the survivors get a quarter more load during the takeover. In the worst run they opened 31,000 connections in 2 s, and used all of their cores.
+The first appends then took 221 ms instead of 35, and the takeovers of the three other runs 0.60, 0.76 and 0.99 s, against about 0.5 s in the simulation. Calls of over 1.25 s closed the admission window, and its refusals lasted 4 s more.
+
+Two changes are untried: keeping a takeover's own delay out of the window, and postponing handshakes on the node that takes over. At 24,000/s HAProxy could not be measured, because 20,000 descriptors hold only the 10,000 connections of the steady state.
