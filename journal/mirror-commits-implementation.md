@@ -34,3 +34,9 @@ A confirmation would not help the operator who has just restored both on purpose
 
 **An idle shard** still cuts an empty batch within a second if that changes more than timestamps: settings, a due freeze, the committed lifecycle or the joining members.
 Cutting uncommitted heads every second, and putting only every twelfth, was considered. It keeps the members' fsyncs as a probe of their disks, but makes the lock trail the tail in the steady state.
+
+## Services that list no tags
+
+R4 takes the first lap's tags from one listing, so a service whose listing has no `ETag` cannot hold a ring, and the takeover says so. Three scripts of public reports have such a mock, and fail at the shard's creation.
+Reading all 256 keys instead was rejected, because S3's listing always has the tags. With them added to a copy of the mock, two scripts pass. The third requires a write of `generation.json` every 3 s, which this mode omits by C3;
+its checkpoints were at most 1.2 s apart. All three have Go tests.
