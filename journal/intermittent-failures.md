@@ -136,3 +136,8 @@ deadline, so another thread can pause the listener in between, and lose the new 
 
 With 80 copies at once, at least 3 of 160 runs failed with the default threads, and none of 160 with `nbthread 1`, which the test now sets. That alone is weak evidence, but a review of the source agreed. Its limit and assertions are unchanged, but it no longer covers the shipped number of threads, so the known issues list the stall. A balancer that makes 1,000 handshakes a second
 should soon close a connection, so the shipped configuration is unchanged; that was not measured.
+
+## A log that was read before it was written
+
+`TestDirectoryOfClusterWithOtherShardNamesIsRefused` failed once: the node had exited, and its log had no line of that start. The harness copies a process's output through a pipe, and reported the exit without waiting for that copy.
+It now waits. The cause was found by reading; 187 repetitions on the old harness did not show it.

@@ -9,7 +9,10 @@ import (
 	"os/exec"
 	"sync"
 	"syscall"
+	"time"
 )
+
+const outputTimeout = time.Second
 
 // Group is a process group whose leader kills it when a pipe from the creating
 // process closes, which also happens on a panic or SIGKILL. The parent-death
@@ -54,7 +57,9 @@ func (group *Group) Start(arguments, environment []string, logFile string) (*Pro
 		return nil, err
 	}
 	defer writer.Close()
+	outputEnd := make(chan struct{})
 	group.members.Go(func() {
+		defer close(outputEnd)
 		defer output.Close()
 		defer reader.Close()
 		_, _ = io.Copy(output, reader)
@@ -69,6 +74,11 @@ func (group *Group) Start(arguments, environment []string, logFile string) (*Pro
 	process := &Process{handle: command.Process, done: make(chan struct{})}
 	group.members.Go(func() {
 		process.exitError = command.Wait()
+		// The log of an ended process is complete, unless a descendant keeps the pipe open.
+		select {
+		case <-outputEnd:
+		case <-time.After(outputTimeout):
+		}
 		close(process.done)
 	})
 	return process, nil
