@@ -1,4 +1,4 @@
-// Package hostmetrics exports how a process's processors spend their time, and what the process writes to disk.
+// Package hostmetrics measures and exports how a process's processors spend their time, and what the process writes to disk.
 package hostmetrics
 
 import (

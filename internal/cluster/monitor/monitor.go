@@ -264,8 +264,8 @@ func (m *Monitor) computeOwnDelay(kind Kind, selected statistic) (delay time.Dur
 	return 0, false
 }
 
-// EndPeriod judges all nodes. processorShare is the part of the machine's CPU time that this process has
-// used in the period. It returns the evidence if this node is late in this period, or nil.
+// EndPeriod judges all nodes. processorShare is the part of the machine's CPU time that this process, and the
+// kernel for it, have used in the period. It returns the evidence if this node is late in this period, or nil.
 func (m *Monitor) EndPeriod(processorShare float64) (finding *Finding) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

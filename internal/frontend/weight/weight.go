@@ -13,6 +13,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"navarretrust.example/tilelog/internal/base/hostmetrics"
 )
 
 // The range of a weight. Min is not 0, so that a cluster whose nodes are all busy still gets traffic.
@@ -51,9 +53,12 @@ type Meter struct {
 
 // NewMeter returns a Meter for a process that may use processorCount processors at once.
 func NewMeter(processorCount int, isOnCommitPath, isLate func() bool) *Meter {
-	sampler := &idleSampler{processorCount: processorCount}
-	_, _ = sampler.measureIdleShare() // This call only starts the first interval. Later ones report errors.
-	return newMeter(sampler.measureIdleShare, isOnCommitPath, isLate)
+	var processors hostmetrics.ProcessorMeter
+	_, _ = processors.MeasureUsage() // This call only starts the first interval. Later ones report errors.
+	return newMeter(func() (float64, error) {
+		usage, err := processors.MeasureUsage()
+		return usage.ComputeIdleShare(processorCount), err
+	}, isOnCommitPath, isLate)
 }
 
 func newMeter(measureIdleShare func() (float64, error), isOnCommitPath, isLate func() bool) *Meter {

@@ -97,20 +97,6 @@ func TestFailedSampleKeepsTheWeight(t *testing.T) {
 	})
 }
 
-func TestIdleShareIsTheLowerOfMachineAndProcess(t *testing.T) {
-	var start usage
-	end := usage{time: start.time.Add(time.Second), processTime: time.Second, idleSeconds: 6, totalSeconds: 8}
-	require.InDelta(t, 0.75, computeIdleShare(start, end, 8), 0.001, "the machine limits it")
-	require.InDelta(t, 0.5, computeIdleShare(start, end, 2), 0.001, "the processor count limits it")
-}
-
-func TestUsageCoversThisProcess(t *testing.T) {
-	current, err := readUsage()
-	require.NoError(t, err)
-	require.Positive(t, current.processTime)
-	require.Less(t, current.idleSeconds, current.totalSeconds)
-}
-
 func returnFalse() bool { return false }
 
 func TestWeightRisesSlowlyAfterAStartAndAfterLateness(t *testing.T) {

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
 
+	"navarretrust.example/tilelog/internal/base/hostmetrics"
 	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/cluster/monitor"
 	"navarretrust.example/tilelog/internal/cluster/monitor/exchange/exchangepb"
@@ -49,10 +49,10 @@ func New(options Options) *Exchange {
 
 // Run ends each period until ctx ends.
 func (e *Exchange) Run(ctx context.Context) error {
-	var meter processorMeter
-	meter.measureShare()
+	var meter hostmetrics.ProcessorMeter
+	measureOwnShare(&meter)
 	for wait.SleepPeriod(ctx, monitor.Period) {
-		if finding := e.options.Monitor.EndPeriod(meter.measureShare()); finding != nil {
+		if finding := e.options.Monitor.EndPeriod(measureOwnShare(&meter)); finding != nil {
 			e.options.HandleFinding(ctx, *finding)
 		}
 		names := append(e.options.Monitor.SelectReferences(e.options.ListColleagues), e.options.ListDependencies()...)
@@ -90,16 +90,11 @@ func (e *Exchange) GetReport(context.Context, *exchangepb.ReportRequest) (*excha
 	return response, nil
 }
 
-type processorMeter struct {
-	sampleTime  time.Time
-	processTime time.Duration
-}
-
-// measureShare returns the process's share of its processors' time since the previous call.
-func (m *processorMeter) measureShare() float64 {
-	var processTime unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &processTime) // It fails only for an unknown clock.
-	previous := *m
-	*m = processorMeter{sampleTime: time.Now(), processTime: time.Duration(processTime.Nano())}
-	return (m.processTime - previous.processTime).Seconds() / m.sampleTime.Sub(previous.sampleTime).Seconds() / float64(runtime.NumCPU())
+// measureOwnShare returns 0 if the processors' times are unreadable.
+func measureOwnShare(meter *hostmetrics.ProcessorMeter) float64 {
+	usage, err := meter.MeasureUsage()
+	if err != nil {
+		return 0
+	}
+	return usage.ComputeOwnShare(runtime.NumCPU())
 }
