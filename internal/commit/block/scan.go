@@ -77,6 +77,8 @@ func (c *Content) addFingerprints(leaf ct.Leaf) {
 type scanner struct {
 	buffer []byte
 	group  []Content
+	// ends[i] is the end in buffer of the entries of group[i].
+	ends []int
 }
 
 var scanners = sync.Pool{New: func() any { return new(scanner) }}
@@ -111,8 +113,9 @@ func Scan(blocks []byte, fields Fields, visit func(*Content) error) error {
 
 // cutGroup sets s.group to the first blocks, each with its part of s.buffer, and returns the others.
 func (s *scanner) cutGroup(blocks []byte) (rest []byte, _ error) {
-	s.group, s.buffer = s.group[:0], s.buffer[:0]
-	for len(blocks) > 0 && len(s.buffer) < groupBytes {
+	s.group, s.ends = s.group[:0], s.ends[:0]
+	totalLength := 0
+	for len(blocks) > 0 && totalLength < groupBytes {
 		first, rest, err := Cut(blocks)
 		if err != nil {
 			return nil, err
@@ -121,12 +124,14 @@ func (s *scanner) cutGroup(blocks []byte) (rest []byte, _ error) {
 		if err != nil {
 			return nil, err
 		}
-		// If the buffer moves, the earlier blocks keep their parts of the old one.
-		start := len(s.buffer)
-		s.buffer = slices.Grow(s.buffer, length)[:start+length]
-		s.group = slices.Grow(s.group, 1)[:len(s.group)+1]
-		c := &s.group[len(s.group)-1]
-		c.Block, c.Entries, blocks = first, s.buffer[start:], rest
+		totalLength += length
+		s.group, s.ends = slices.Grow(s.group, 1)[:len(s.group)+1], append(s.ends, totalLength)
+		s.group[len(s.group)-1].Block, blocks = first, rest
+	}
+	s.buffer = slices.Grow(s.buffer[:0], totalLength)[:totalLength]
+	start := 0
+	for i, end := range s.ends {
+		s.group[i].Entries, start = s.buffer[start:end], end
 	}
 	return blocks, nil
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"math/bits"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -53,12 +54,13 @@ func mergeReaders(id runID, readers []recordReader) recordSource {
 // sortSlices fills a buffer from free for each slice, until free is closed.
 func sortSlices(id runID, readers []recordReader, free <-chan []record, sorted chan<- sortedRecords) (err error) {
 	sliceBits := bits.Len64(uint64(id.countEntries() / entriesPerSlice))
+	meanRecordCount := int(id.countEntries() / PartitionCount >> sliceBits)
 	for slice := range uint64(1) << sliceBits {
 		records, isOpen := <-free
 		if !isOpen {
 			return nil
 		}
-		records = records[:0]
+		records = slices.Grow(records[:0], meanRecordCount+meanRecordCount/8)
 		for _, reader := range readers {
 			if records, err = reader.appendRecords(records, slice<<(64-sliceBits)|math.MaxUint64>>sliceBits); err != nil {
 				return err
