@@ -6,7 +6,7 @@
 //	ca/          the cluster CA and its key
 //	operator/    operator.yaml, public keys, unused-keys/ and a certificate for administrative calls
 //	operators/   the same for each named operator
-//	log-keys/    SHARD.key.pem, SHARD.pub.pem, SHARD.origin, SHARD.imported, SHARD.retired, shard-settings, keyless-nodes and started
+//	log-keys/    SHARD.key.pem, SHARD.pub.pem, SHARD.origin, SHARD.imported, SHARD.retired, shard-settings, keyless-nodes, lockless-nodes and started
 //	nodes/NAME/  config.yaml and every file that it names
 //	revisions    the history of the bundles
 package bundle
@@ -78,7 +78,7 @@ func (d Directory) Generate(plan Plan) error {
 	if err != nil {
 		return err
 	}
-	if err := d.writeKeylessNodes(plan.KeylessNodes); err != nil {
+	if err := d.writeRoleExclusions(plan.RoleExclusions); err != nil {
 		return err
 	}
 	retiredShards, err := d.prepareLogKeys(plan)

@@ -34,8 +34,8 @@ type Plan struct {
 	// RetiredShards and ImportedShards are those of config.Operator.
 	RetiredShards  []config.Shard
 	ImportedShards []ct.ShardName
-	// KeylessNodes is what ReadKeylessNodes returns afterwards.
-	KeylessNodes []topology.NodeName
+	// RoleExclusions is what ReadRoleExclusions returns afterwards.
+	RoleExclusions RoleExclusions
 	// Operators get their own certificates, besides the one named "operator".
 	Operators []topology.NodeName
 	// AgeRecipients can decrypt the keys in log-keys/. Without any, new keys are not encrypted.

@@ -77,7 +77,7 @@ func (f *clusterFile) loadPlan(path string, confirmedShards []string, output io.
 	if err := f.applyKubernetesDefaults().Locate(path, content); err != nil {
 		return bundle.Plan{}, err
 	}
-	if plan.KeylessNodes, err = f.limitKeyHosts(bundle.Directory(plan.SourceDirectory)); err != nil {
+	if plan.RoleExclusions, err = f.limitDefaultRoles(bundle.Directory(plan.SourceDirectory)); err != nil {
 		return bundle.Plan{}, err
 	}
 	for _, node := range f.Nodes {

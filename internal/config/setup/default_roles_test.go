@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
@@ -52,4 +54,48 @@ func TestExistingClusterKeepsItsKeyHosts(t *testing.T) {
 	require.NoError(t, runInitialize(t, "  - {name: 2027h2}\n", ""))
 	require.NoError(t, os.WriteFile("cluster.yaml", formatLargeCluster(0, 70), 0o600))
 	require.Equal(t, map[string]int{"z0": 60, "z1": 10}, countKeyHolders(t))
+}
+
+// writeEmbeddedLockCluster writes formatLargeCluster's file without its external lock, and with further nodes.
+func writeEmbeddedLockCluster(t *testing.T, firstIndex, nodeCount int, furtherNodes string) {
+	text := regexp.MustCompile(`external_lock: .*\n`).ReplaceAllString(string(formatLargeCluster(firstIndex, nodeCount)), "")
+	require.NoError(t, os.WriteFile("cluster.yaml", []byte(text+furtherNodes), 0o600))
+}
+
+func listLockNodes() (names []topology.NodeName) {
+	for _, node := range testutil.Must(LoadPlan("cluster.yaml", []string{"2027h1"}, io.Discard)).Nodes {
+		if node.HasRole(topology.RoleLock) {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
+func TestLargeNewClusterHasFiveLockHostsAcrossItsZones(t *testing.T) {
+	enterDirectory(t)
+	writeEmbeddedLockCluster(t, 0, 70, "")
+	require.NoError(t, Initialize(Options{ClusterFile: "cluster.yaml", Output: io.Discard}))
+	require.Equal(t, []topology.NodeName{"n0", "n1", "n2", "n60", "n61"}, listLockNodes())
+	require.Equal(t, map[string]int{"z0": 53, "z1": 10}, countKeyHolders(t))
+
+	// A lock node's successor gets the role, and no other node does.
+	require.NoError(t, os.RemoveAll("nodes"))
+	writeEmbeddedLockCluster(t, 1, 69, "  - {name: successor, address: 192.0.2.198, zone: z0}\n")
+	require.Equal(t, []topology.NodeName{"n1", "n2", "n60", "n61", "successor"}, listLockNodes())
+}
+
+func TestNewClusterOfSevenHostsHasSevenLockHosts(t *testing.T) {
+	enterDirectory(t)
+	writeEmbeddedLockCluster(t, 0, maxLockNodeCount, "")
+	require.Len(t, listLockNodes(), maxLockNodeCount)
+}
+
+func TestKeylessNodesKeepTheLockRole(t *testing.T) {
+	enterDirectory(t)
+	var explicitNodes strings.Builder
+	for index := range maxKeyHostCount {
+		fmt.Fprintf(&explicitNodes, "  - {name: e%d, address: 198.51.100.%[1]d, zone: z0, roles: [submit, sequencer, storage, read]}\n", index)
+	}
+	writeEmbeddedLockCluster(t, 0, 5, explicitNodes.String())
+	require.Equal(t, []topology.NodeName{"n0", "n1", "n2", "n3", "n4"}, listLockNodes())
 }
