@@ -124,26 +124,20 @@ func newThroughputLocalCommand(space *workspace, leastMicroseconds *float64) *co
 func newThroughputPrepareCommand(space *workspace) *cobra.Command {
 	command := &cobra.Command{
 		Use: "prepare NEW_DIRECTORY HOST...", Args: cobra.MinimumNArgs(2),
-		Short: "Write the files of a test cluster with default roles, to be copied to its hosts and clients",
+		Short: "Write the files of a test cluster, to be copied to its hosts and clients",
 	}
+	command.Long = command.Short + ".\nA host that is listed several times runs as many nodes, each with its own ports and subdirectory. Each still counts as a failure domain."
 	var layout throughput.Layout
 	addLayoutFlags(command, &layout)
+	command.Flags().BoolVar(&layout.HasDefaultRoles, "default-roles", false, "leave the roles to \"tilelog init\"; otherwise every node accepts submissions")
 	dataDirectory := command.Flags().String("data-directory", "/var/lib/tilelog", "absolute path of each node's data on its host")
 	basePort := command.Flags().Int("base-port", 8400, "public port of each node; the next is an admin port that is open on all interfaces")
 	zones := command.Flags().StringSlice("zones", nil, "zone of each host, such as a,a,b,b,c")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		directory := arguments[0]
-		if *zones == nil {
-			*zones = make([]string, len(arguments)-1)
-		}
-		if len(*zones) != len(arguments)-1 {
-			return fmt.Errorf("--zones has %d elements, expected one for each of the %d hosts", len(*zones), len(arguments)-1)
-		}
-		var machines []throughput.Machine
-		for index, host := range arguments[1:] {
-			machines = append(machines, throughput.Machine{
-				Name: fmt.Sprint("n", index), Address: host, Zone: (*zones)[index], AdminAddress: "0.0.0.0", BasePort: *basePort, DataDirectory: *dataDirectory,
-			})
+		machines, err := throughput.PlaceNodes(arguments[1:], *zones, *basePort, *dataDirectory)
+		if err != nil {
+			return err
 		}
 		return space.runInDirectory(command, []harness.Program{harness.Tilelog}, func() error {
 			manifest, err := throughput.Prepare(command.Context(), space.binaries[harness.Tilelog], directory, layout, machines)

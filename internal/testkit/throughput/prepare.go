@@ -35,11 +35,13 @@ const (
 	maxLockCount    = 5
 )
 
-// Layout describes a cluster in which each node has every role, except that only the first 3 or 5 have the lock role.
+// Layout describes a cluster. Without HasDefaultRoles, each node has every role, except that only the first 3 or 5 have the lock role.
 type Layout struct {
 	ShardCount, WriteSetSize int
 	HasTLS                   bool
-	Mirror                   Mirror
+	// HasDefaultRoles leaves the roles to the init command, which gives log keys to only some nodes of a large cluster.
+	HasDefaultRoles bool
+	Mirror          Mirror
 }
 
 // Machine is the location of one node.
@@ -51,6 +53,31 @@ type Machine struct {
 	BasePort int
 	// AdminAddress is the IP address that the admin listener binds.
 	AdminAddress string
+}
+
+// PlaceNodes returns a node for each element of hosts. The nodes of a repeated host get consecutive
+// port ranges, and subdirectories of dataDirectory. zones is nil, or has an element for each of hosts.
+func PlaceNodes(hosts, zones []string, basePort int, dataDirectory string) ([]Machine, error) {
+	if zones == nil {
+		zones = make([]string, len(hosts))
+	}
+	if len(zones) != len(hosts) {
+		return nil, fmt.Errorf("--zones has %d elements, expected one for each of the %d hosts", len(zones), len(hosts))
+	}
+	machines, nodeCounts := make([]Machine, len(hosts)), map[string]int{}
+	for index, host := range hosts {
+		machines[index] = Machine{
+			Name: fmt.Sprint("n", index), Address: host, Zone: zones[index], AdminAddress: "0.0.0.0",
+			BasePort: basePort + portsPerNode*nodeCounts[host], DataDirectory: dataDirectory,
+		}
+		nodeCounts[host]++
+	}
+	for index, machine := range machines {
+		if nodeCounts[machine.Address] > 1 {
+			machines[index].DataDirectory = filepath.Join(dataDirectory, machine.Name)
+		}
+	}
+	return machines, nil
 }
 
 func formatAddress(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }
@@ -87,7 +114,11 @@ func Prepare(ctx context.Context, binary, directory string, layout Layout, machi
 	lockCount := (min(len(machines), maxLockCount) - 1) | 1
 	for index, machine := range machines {
 		optional := ""
-		if index >= lockCount {
+		switch {
+		case layout.HasDefaultRoles:
+		case index < lockCount:
+			optional = ", roles: [submit, sequencer, storage, read, lock]"
+		default:
 			optional = ", roles: [submit, sequencer, storage, read]"
 		}
 		if machine.Zone != "" {
