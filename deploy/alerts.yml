@@ -313,7 +313,11 @@ groups:
           runbook_url: file:///usr/share/doc/tilelog/docs/alerts.md#tilelognodecertificateexpiring
 
       - alert: TilelogPublicCertificateExpiring
-        expr: tilelog_public_certificate_expiry_timestamp_seconds - time() < 10 * 86400
+        # A short-lived certificate must also be in the last quarter of its validity.
+        expr: >-
+          tilelog_public_certificate_expiry_timestamp_seconds - time() < 10 * 86400
+          unless tilelog_public_certificate_expiry_timestamp_seconds - time()
+          > (tilelog_public_certificate_expiry_timestamp_seconds - tilelog_public_certificate_start_timestamp_seconds) / 4
         for: 15m
         labels: {severity: warning}
         annotations:

@@ -394,6 +394,15 @@ tests:
       - {expr: *firing, eval_time: 20m, exp_samples: []}
       - {expr: *firing, eval_time: 27m, exp_samples: [{labels: '{alertname="TilelogPublicCertificateExpiring"}', value: 1}]}
 
+  - name: a public certificate of 4 hours enters its last quarter
+    interval: 1m
+    input_series:
+      - {series: 'tilelog_public_certificate_start_timestamp_seconds', values: '0x200'}
+      - {series: 'tilelog_public_certificate_expiry_timestamp_seconds', values: '14400x200'}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="TilelogPublicCertificateExpiring"})', eval_time: 179m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="TilelogPublicCertificateExpiring", alertstate="firing"})', eval_time: 197m, exp_samples: [{labels: '{}', value: 1}]}
+
   - name: the only shard beyond three years is frozen
     interval: 5m
     input_series:

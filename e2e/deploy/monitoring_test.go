@@ -22,7 +22,8 @@ import (
 
 // optionalMetrics need outside_evidence, public_tls, `tilelog monitor` or a failure.
 var optionalMetrics = []string{
-	"tilelog_evidence_conflict", "tilelog_evidence_lag_seconds", "tilelog_public_certificate_expiry_timestamp_seconds", "tilelog_monitor_inconsistent", "tilelog_monitor_up",
+	"tilelog_evidence_conflict", "tilelog_evidence_lag_seconds", "tilelog_public_certificate_expiry_timestamp_seconds", "tilelog_public_certificate_start_timestamp_seconds",
+	"tilelog_monitor_inconsistent", "tilelog_monitor_up",
 	"tilelog_shard_awaited_member", "tilelog_lock_port_unreachable", "tilelog_monitor_metadata_up", "tilelog_zone_critical",
 }
 

@@ -60,7 +60,10 @@ func (n *node) describeNode(c *components) operatorpb.NodeDescription {
 		description.AmbiguousRootsRevision = config.Revision(c.roots.GetAmbiguousRevision())
 	}
 	if c.publicTLS != nil {
-		description.PublicCertificateExpiry = c.publicTLS.GetExpiry()
+		description.PublicCertificateStart, description.PublicCertificateExpiry = c.publicTLS.GetStart(), c.publicTLS.GetExpiry()
+		if err := c.publicTLS.GetOrderError(); err != nil {
+			description.ACMEOrderError = err.Error()
+		}
 	}
 	if c.evidence != nil {
 		description.LaggingEvidence = c.evidence.ListLaggingSources()

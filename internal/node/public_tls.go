@@ -37,5 +37,8 @@ func (n *node) openPublicTLS(c *components) (err error) {
 	promauto.With(n.metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tilelog_public_certificate_expiry_timestamp_seconds", Help: "NotAfter of the public listener's certificate, or 0 until ACME has issued one.",
 	}, func() float64 { return float64(source.GetExpiry().Unix()) })
+	promauto.With(n.metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tilelog_public_certificate_start_timestamp_seconds", Help: "NotBefore of the public listener's certificate, or 0 until ACME has issued one.",
+	}, func() float64 { return float64(source.GetStart().Unix()) })
 	return nil
 }

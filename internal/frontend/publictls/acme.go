@@ -65,6 +65,8 @@ type acmeSource struct {
 	challengeReads singleflight.Group
 	// problem is nil once the node has a certificate.
 	problem atomic.Pointer[error]
+	// orderErr is set while problem is nil, and the last order has failed.
+	orderErr atomic.Pointer[error]
 }
 
 // NewACME registers the service through which nodes share one certificate. Any
@@ -188,6 +190,8 @@ func (s *acmeSource) renewCertificate(ctx context.Context) {
 	slog.Warn("cannot obtain an ACME certificate", "domain", s.options.Domain, "error", err)
 	if s.problem.Load() != nil {
 		s.problem.Store(&err)
+	} else {
+		s.orderErr.Store(&err)
 	}
 }
 
@@ -196,6 +200,7 @@ func (s *acmeSource) useCertificate(certificate *tls.Certificate) {
 	s.issued.Store(certificate)
 	s.formerKeyPair.Store(nil)
 	s.problem.Store(nil)
+	s.orderErr.Store(nil)
 	slog.Info("installed an ACME certificate", "domain", s.options.Domain, "not_after", certificate.Leaf.NotAfter)
 }
 
@@ -223,6 +228,14 @@ func (s *acmeSource) installCertificate(certificate *tls.Certificate) {
 func (s *acmeSource) Waiting() []string {
 	if problem := s.problem.Load(); problem != nil {
 		return []string{fmt.Sprintf("an ACME certificate for %s: %v", s.options.Domain, *problem)}
+	}
+	return nil
+}
+
+// GetOrderError implements Source. Waiting has the error of a node without a certificate.
+func (s *acmeSource) GetOrderError() error {
+	if err := s.orderErr.Load(); err != nil {
+		return *err
 	}
 	return nil
 }

@@ -29,6 +29,10 @@ type Source interface {
 	NewTLSConfig() *tls.Config
 	// GetExpiry returns the NotAfter of the certificate in use.
 	GetExpiry() time.Time
+	// GetStart returns its NotBefore.
+	GetStart() time.Time
+	// GetOrderError returns the error of this node's last ACME order, unless it has obtained a certificate since.
+	GetOrderError() error
 }
 
 // holder serves a certificate from memory, so that no handshake waits for I/O.
@@ -46,6 +50,9 @@ func (h *holder) NewTLSConfig() *tls.Config {
 
 // GetExpiry implements Source.
 func (h *holder) GetExpiry() time.Time { return h.current.Load().Leaf.NotAfter }
+
+// GetStart implements Source.
+func (h *holder) GetStart() time.Time { return h.current.Load().Leaf.NotBefore }
 
 type fileSource struct {
 	holder
@@ -121,3 +128,6 @@ func (s *fileSource) Run(ctx context.Context) error {
 func (s *fileSource) Follow(ctx context.Context) { _ = s.Run(ctx) } // Run only reads, and returns nil.
 
 func (s *fileSource) Waiting() []string { return nil }
+
+// GetOrderError implements Source.
+func (s *fileSource) GetOrderError() error { return nil }

@@ -89,6 +89,7 @@ func TestEachCauseIsOneFinding(t *testing.T) {
 			c.Shards[1] = Shard{Name: "b", LogID: []byte("b"), IsNotCreated: true}
 			addErrors(503, refusal.ShardNotCreated.Cause, 30)(c)
 		}},
+		"^The last ACME order of node n1 has failed":             {Degraded, func(c *Cluster) { c.Nodes[0].ACMEOrderError = "404" }},
 		"^The public TLS certificate of node n1 has expired":     {Outage, func(c *Cluster) { c.Nodes[0].PublicCertificateExpiry = c.Time.Add(-time.Hour) }},
 		"^The public TLS certificate of node n1 expires within ": {Degraded, func(c *Cluster) { c.Nodes[0].PublicCertificateExpiry = c.Time.Add(time.Hour) }},
 		"^Too few clocks agree in the write set of shard a":      {Degraded, func(c *Cluster) { c.Nodes[0].Shards[0].LacksClockAgreement = true }},

@@ -13,12 +13,6 @@ import (
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
-// A certificate with less remaining validity is reported. deploy/alerts.yml has the same values.
-const (
-	minClusterCertificateLifetime = 30 * 24 * time.Hour
-	minPublicCertificateLifetime  = 10 * 24 * time.Hour
-)
-
 // A node with more than maxUnplannedBootCount in RestartWindow is reported. deploy/alerts.yml has the same values.
 const (
 	RestartWindow         = 30 * time.Minute
@@ -145,39 +139,6 @@ func (c Cluster) diagnoseRecovery() []Finding {
 	}), reportIf(len(verifying) > 0, Finding{
 		Health: Healthy, Cause: formatClause("Node", verifying, "is", "are") + " verifying stored data.", Details: unverified,
 		Effect: "Clients are unaffected.", NextStep: "None is needed.",
-	}))
-}
-
-func (c Cluster) diagnoseCertificates() []Finding {
-	return slices.Concat(
-		c.diagnoseExpiry("public TLS", minPublicCertificateLifetime, "Clients and load balancers", func(node Node) time.Time { return node.PublicCertificateExpiry }),
-		c.diagnoseExpiry("cluster", minClusterCertificateLifetime, "Other nodes", func(node Node) time.Time { return node.CertificateExpiry }))
-}
-
-// diagnoseExpiry reports an outage if the certificate of every node that has one has expired.
-func (c Cluster) diagnoseExpiry(kind string, minLifetime time.Duration, verifiers string, getExpiry func(Node) time.Time) []Finding {
-	selectExpiring := func(after, before time.Time) ([]topology.NodeName, []string) {
-		return c.collectLines(func(node Node) []string {
-			if expiry := getExpiry(node); expiry.After(after) && !expiry.After(before) {
-				return []string{"has the expiry time " + expiry.UTC().Format(time.RFC3339)}
-			}
-			return nil
-		})
-	}
-	health := Outage
-	if slices.ContainsFunc(c.Nodes, func(node Node) bool { return getExpiry(node).After(c.Time) }) {
-		health = Degraded
-	}
-	const nextStep = `Follow "Rotate certificates" in the runbook.`
-	expired, expiredDetails := selectExpiring(time.Time{}, c.Time)
-	expiring, expiringDetails := selectExpiring(c.Time, c.Time.Add(minLifetime))
-	return slices.Concat(reportIf(len(expired) > 0, Finding{
-		Health: health, Cause: fmt.Sprintf("The %s certificate of %s has expired.", kind, formatNames("node", expired)), Details: expiredDetails,
-		Effect: verifiers + " refuse to connect to such a node.", NextStep: nextStep,
-	}), reportIf(len(expiring) > 0, Finding{
-		Health: Degraded, Details: expiringDetails,
-		Cause:  fmt.Sprintf("The %s certificate of %s expires within %.0f days.", kind, formatNames("node", expiring), minLifetime.Hours()/24),
-		Effect: verifiers + " will then refuse to connect to such a node.", NextStep: nextStep,
 	}))
 }
 

@@ -5,18 +5,19 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
-// A node does not report when its certificate was issued. See journal/bug-acme-status.md.
+// See journal/bug-acme-status.md.
 func TestNewShortLivedCertificateIsHealthy(t *testing.T) {
-	diagnoseNewCertificate := func(validity time.Duration) []Finding {
+	const day = 24 * time.Hour
+	diagnoseCertificate := func(total, remaining time.Duration) []Finding {
 		cluster := newHealthyCluster()
-		cluster.Nodes[0].PublicCertificateExpiry = cluster.Time.Add(validity)
+		cluster.Nodes[0].PublicCertificateStart, cluster.Nodes[0].PublicCertificateExpiry = cluster.Time.Add(remaining-total), cluster.Time.Add(remaining)
 		return cluster.diagnoseCertificates()
 	}
-	require.Empty(t, diagnoseNewCertificate(90*24*time.Hour))
-	findings := diagnoseNewCertificate(6 * 24 * time.Hour)
-	testutil.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, findings) })
+	require.Empty(t, diagnoseCertificate(90*day, 11*day))
+	require.Len(t, diagnoseCertificate(90*day, 9*day), 1)
+	require.Empty(t, diagnoseCertificate(6*day, 6*day))
+	require.Empty(t, diagnoseCertificate(6*day, 2*day), "the first order is due")
+	require.Len(t, diagnoseCertificate(6*day, day), 1)
 }

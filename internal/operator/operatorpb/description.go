@@ -41,6 +41,9 @@ type NodeDescription struct {
 	ClockTime time.Time `json:"clock_time,omitzero"`
 	// AmbiguousRootsRevision is the highest revision of the roots, if other files of unknown order apply too.
 	AmbiguousRootsRevision config.Revision `json:"ambiguous_roots_revision,omitempty"`
-	// PublicCertificateExpiry is zero without public_tls.
+	// PublicCertificateExpiry is zero without public_tls. Earlier releases do not set PublicCertificateStart.
 	PublicCertificateExpiry time.Time `json:"public_certificate_expiry,omitzero"`
+	PublicCertificateStart  time.Time `json:"public_certificate_start,omitzero"`
+	// ACMEOrderError says why the node's last order has not replaced the certificate that it serves.
+	ACMEOrderError string `json:"acme_order_error,omitempty"`
 }

@@ -15,7 +15,7 @@ import (
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
-// Waiting and GetExpiry are all that the status shows of a Source. See journal/bug-acme-status.md.
+// See journal/bug-acme-status.md.
 func TestFailedOrderForAnAddedDomainIsReported(t *testing.T) {
 	authority := httptest.NewServer(http.NotFoundHandler())
 	defer authority.Close()
@@ -29,6 +29,9 @@ func TestFailedOrderForAnAddedDomainIsReported(t *testing.T) {
 	source := testutil.Must(NewACME(options)).(*acmeSource)
 	source.renewCertificate(t.Context())
 	require.Error(t, source.current.Load().Leaf.VerifyHostname("new.example"))
-	isReported := len(source.Waiting()) > 0 || source.GetExpiry().Before(former.Leaf.NotAfter)
-	testutil.ExpectFailure(t, func(t require.TestingT) { require.True(t, isReported) })
+	require.Error(t, source.GetOrderError())
+	require.Empty(t, source.Waiting(), "the node serves with the former certificate")
+
+	source.installCertificate(&former)
+	require.NoError(t, source.GetOrderError())
 }
