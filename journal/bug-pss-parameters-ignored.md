@@ -17,4 +17,6 @@ The Baseline Requirements allow no such signature. A certificate that is already
 
 **Tests.** `TestSignatureThatViolatesItsPSSParametersIsRejected` was an expected failure. `TestPSSSignatureWithoutSaltVerifiesOnlyWithLengthZero` is new.
 The accepted case "RSA-PSS SHA-384" had declared MGF1 with SHA-1 by omission, and so had required the bug. It now declares SHA-384.
-`TestPSSSignatureWithAnotherMaskHashIsAccepted` is the expected failure for two hashes. A fix needs an implementation of RSA-PSS outside `crypto/rsa`.
+
+**Later: two hashes are accepted.** `sigverify` now verifies RSA-PSS itself, which also replaces the check for length 0. It takes the salt from the recovered message, encodes the message again, and compares all of it,
+so it parses no padding. `TestPSSSignatureWithAnotherMaskHashIsAccepted` passes. The function is checked against Wycheproof's vectors, and against `crypto/rsa` for each of nine consecutive modulus lengths.

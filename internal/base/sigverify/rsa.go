@@ -84,21 +84,6 @@ func (k *RSAKey) proveSignature(signature, message []byte) bool {
 	return k.longModulus != nil && k.longModulus.ProvePower(signature, uint(k.E), message)
 }
 
-// VerifyPSS reports whether signature is valid with MGF1 of hash and a salt of exactly saltLength bytes.
-func (k *RSAKey) VerifyPSS(hash crypto.Hash, digest, signature []byte, saltLength int) bool {
-	if saltLength < 0 || rsa.VerifyPSS(k.PublicKey, hash, digest, signature, &rsa.PSSOptions{SaltLength: saltLength}) != nil {
-		return false
-	}
-	if saltLength != rsa.PSSSaltLengthAuto {
-		return true
-	}
-	// crypto/rsa takes length 0 as any length. The encoded message ends with the hash of
-	// 8 zero bytes, digest and the salt, and then with 0xbc (RFC 8017, section 9.1.1).
-	hasher := hash.New()
-	hasher.Write(append(make([]byte, 8), digest...))
-	return bytes.HasSuffix(k.recoverMessage(signature), append(hasher.Sum(nil), 0xbc))
-}
-
 // recoverMessage returns signature^E mod N, or nil unless signature is below N.
 func (k *RSAKey) recoverMessage(signature []byte) []byte {
 	if k.modulus == nil {

@@ -11,6 +11,8 @@ import (
 
 	"golang.org/x/crypto/cryptobyte"
 	"golang.org/x/crypto/cryptobyte/asn1"
+
+	"navarretrust.example/tilelog/internal/base/sigverify"
 )
 
 // ErrUnsupported marks an algorithm or key size that a log must not accept.
@@ -68,8 +70,8 @@ var hashAlgorithms = map[OID]crypto.Hash{
 type Signature struct {
 	algorithm
 	message, value []byte
-	// saltLength is in bytes, and applies to schemePSS.
-	saltLength int
+	// pss applies to schemePSS.
+	pss sigverify.PSSParameters
 }
 
 // ParseSignature checks the signature's algorithm and encoding.
@@ -89,13 +91,13 @@ func (c *Certificate) ParseSignature() (Signature, error) {
 	if !found {
 		return Signature{}, fmt.Errorf("%w signature algorithm %s, expected RSA or ECDSA with SHA-1 or SHA-2", ErrUnsupported, formatOID(id))
 	}
-	var saltLength int
+	var pss sigverify.PSSParameters
 	if parsed.scheme == schemePSS {
-		if parsed.hash, saltLength = parsePSSParameters(parameters); parsed.hash == 0 {
-			return Signature{}, fmt.Errorf("%w RSA-PSS parameters, expected SHA-1 or SHA-2, MGF1 with the same hash, a salt length from 0 to %d and trailer field 1", ErrUnsupported, maxRSABits/8)
+		if parsed.hash, pss = parsePSSParameters(parameters); parsed.hash == 0 {
+			return Signature{}, fmt.Errorf("%w RSA-PSS parameters, expected SHA-1 or SHA-2, MGF1 with one of those, a salt length from 0 to %d and trailer field 1", ErrUnsupported, maxRSABits/8)
 		}
 	}
-	return Signature{algorithm: parsed, message: c.tbs, value: c.signatureBits[1:], saltLength: saltLength}, nil
+	return Signature{algorithm: parsed, message: c.tbs, value: c.signatureBits[1:], pss: pss}, nil
 }
 
 func (c *Certificate) describeAlgorithmMismatch() error {
@@ -133,21 +135,21 @@ func (id OID) isRSAOrECDSA() bool {
 		len(id) == len(firstSHA3) && firstSHA3 <= id && id <= lastSHA3
 }
 
-// parsePSSParameters returns the hash and the salt length in RSASSA-PSS-params (RFC 4055, section 3.1). The hash
-// is zero unless the parameters are valid and their mask function is MGF1 with that hash, as crypto/rsa requires.
-func parsePSSParameters(input cryptobyte.String) (hash crypto.Hash, saltLength int) {
+// parsePSSParameters returns the content of RSASSA-PSS-params (RFC 4055, section 3.1). The hash
+// is zero unless the parameters are valid and their mask function is MGF1.
+func parsePSSParameters(input cryptobyte.String) (crypto.Hash, sigverify.PSSParameters) {
 	const defaultSaltLength, requiredTrailerField = 20, 1
 	getTag := func(number asn1.Tag) asn1.Tag { return number.ContextSpecific().Constructed() }
 	var parameters, hashField, maskField, maskFunction, id cryptobyte.String
 	var hasHash, hasMask bool
-	var trailerField int
+	var saltLength, trailerField int
 	if !input.ReadASN1(&parameters, asn1.SEQUENCE) ||
 		!parameters.ReadOptionalASN1(&hashField, &hasHash, getTag(0)) ||
 		!parameters.ReadOptionalASN1(&maskField, &hasMask, getTag(1)) ||
 		!parameters.ReadOptionalASN1Integer(&saltLength, getTag(2), defaultSaltLength) ||
 		!parameters.ReadOptionalASN1Integer(&trailerField, getTag(3), requiredTrailerField) ||
 		!parameters.Empty() || saltLength < 0 || saltLength > maxRSABits/8 || trailerField != requiredTrailerField {
-		return 0, 0
+		return 0, sigverify.PSSParameters{}
 	}
 	hash, maskHash := crypto.SHA1, crypto.SHA1
 	if hasHash {
@@ -155,14 +157,14 @@ func parsePSSParameters(input cryptobyte.String) (hash crypto.Hash, saltLength i
 	}
 	if hasMask {
 		if !maskField.ReadASN1(&maskFunction, asn1.SEQUENCE) || !maskFunction.ReadASN1(&id, asn1.OBJECT_IDENTIFIER) || OID(id) != oidMGF1 {
-			return 0, 0
+			return 0, sigverify.PSSParameters{}
 		}
 		maskHash = parseHashAlgorithm(maskFunction)
 	}
-	if maskHash != hash {
-		return 0, 0
+	if maskHash == 0 {
+		return 0, sigverify.PSSParameters{}
 	}
-	return hash, saltLength
+	return hash, sigverify.PSSParameters{MaskHash: maskHash, SaltLength: saltLength}
 }
 
 // parseHashAlgorithm returns zero unless input is an AlgorithmIdentifier in hashAlgorithms.

@@ -28,7 +28,7 @@ func VerifySignatures(verifier *sigverify.Verifier, verifications []Verification
 		digest := appendDigest(current.digest[:0], signature.hash, signature.message)
 		switch current.IsValid = false; {
 		case signature.scheme == schemePSS:
-			current.IsValid = key.rsa != nil && key.rsa.VerifyPSS(signature.hash, digest, signature.value, signature.saltLength)
+			current.IsValid = key.rsa != nil && key.rsa.VerifyPSS(signature.hash, digest, signature.value, signature.pss)
 		case signature.scheme == schemePKCS1 && key.rsa != nil, signature.scheme == schemeECDSA && key.ecdsa != nil:
 			checks = append(checks, sigverify.Check{RSAKey: key.rsa, ECDSAKey: key.ecdsa, Hash: signature.hash, Digest: digest, Signature: signature.value})
 			checked = append(checked, current)

@@ -54,6 +54,6 @@ func TestPSSSignatureWithAnotherMaskHashIsAccepted(t *testing.T) {
 		return err
 	}
 	require.NoError(t, validateLeaf(crypto.SHA256, oidSHA256))
-	err := validateLeaf(crypto.SHA512, oidSHA512)
-	testutil.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, validateLeaf(crypto.SHA512, oidSHA512))
+	require.Error(t, validateLeaf(crypto.SHA512, oidSHA256))
 }
