@@ -12,8 +12,8 @@ within 0.4 s, and the run with `--allow-outage` exited 0.
 
 **Cost.** Removing such a shard still restarts all nodes together.
 
-**Open.** An independent tester of the fix listed the shard again, and `apply` waited in the same way, until it was repeated with `--allow-outage`. Its restart of all nodes had emptied the lock, so `apply` cannot tell that shard
-from a new one by its record. The test ends with that expected failure.
+**Listing it again.** An independent tester of the fix listed the shard again, and `apply` waited in the same way. Its restart of all nodes had emptied the lock, so the record cannot tell that shard
+from a new one. A node now describes the shards that it stores without a configuration, and `apply` refuses their return like that of a retired shard. The test ends with that refusal.
 
 **Elsewhere.** That tester showed the same wait for `retired: true` with `--confirm` on a shard that has stopped without a fork. It gets the same refusal (`TestRetirementOfAStoppedShardRequiresAllowOutage`).
 

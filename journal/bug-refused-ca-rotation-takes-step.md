@@ -19,5 +19,5 @@ to authenticate it, although its peers still did. `apply` restarted it last, and
 
 **Test.** `TestAuthorityRotationSurvivesUnreachableHosts`. Without the first `apply`, `ca-next` existed after the refusal.
 
-**Open.** An independent tester of the later fixes stopped a skipped node. The run for the pending changes had no restart to check, so `switch` was taken before its own restarts were refused.
-No fix was tried; checking every restart in that first run should suffice. `TestSwitchThatIsRefusedForAStoppedNodeIsNotTaken` is the expected failure.
+**A stopped node.** An independent tester of the later fixes stopped a skipped node. The run for the pending changes had no restart to check, so `switch` was taken before its own restarts were refused.
+That first run now checks the restart of every node, before each of the three steps. `TestSwitchThatIsRefusedForAStoppedNodeIsNotTaken` was the expected failure.

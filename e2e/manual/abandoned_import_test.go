@@ -1,7 +1,6 @@
 package manual
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -39,13 +38,5 @@ func TestAbandonedImportRequiresAllowOutage(t *testing.T) {
 	// A rolling restart that lists the shard again cannot complete either. See journal/bug-apply-hangs-after-abandoned-import.md.
 	s.runScript(applyCommand + " --confirm 2027h1 --allow-outage")
 	s.setClusterFile(withImport)
-	const refusal = "shard 2027h1 returns to service"
-	var output string
-	s.waitUntil(func() (err error) {
-		if output, err = s.tryScript(applyCommand + " --dry-run --confirm 2027h1"); strings.Contains(output, refusal) {
-			return nil
-		}
-		return err
-	})
-	testutil.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, output, refusal) })
+	s.waitForApplyRefusal("--dry-run --confirm 2027h1", "shard 2027h1 returns to service")
 }

@@ -45,7 +45,7 @@ func TestSwitchThatIsRefusedForAStoppedNodeIsNotTaken(t *testing.T) {
 		}
 		return nil
 	})
-	testutil.ExpectFailure(t, func(t require.TestingT) { require.NoDirExists(t, s.join("workstation", "ca-previous")) })
+	require.NoDirExists(t, s.join("workstation", "ca-previous"))
 }
 
 func TestReturnOfARetiredShardRequiresAllowOutage(t *testing.T) {
@@ -90,8 +90,8 @@ func TestApplySupersedesTheRevisionOfTheSettingsInForce(t *testing.T) {
 		}
 		return nil
 	})
-	revisions := s.readFile(s.join("workstation", "revisions"))
-	testutil.ExpectFailure(t, func(t require.TestingT) { require.NotContains(t, revisions, "11 superseded") })
+	require.NotContains(t, s.readFile(s.join("workstation", "revisions")), "11 superseded")
+	s.waitForApplyRefusal("--dry-run", "add --replace-revision 11")
 	s.waitUntil(func() error {
 		output, err := s.tryScript(applyCommand + " --replace-revision 11")
 		require.NoError(t, err)

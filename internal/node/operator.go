@@ -55,6 +55,11 @@ func (n *node) describeNode(c *components) operatorpb.NodeDescription {
 	}
 	description.RestartDigest, description.ShardDigests = reload.restartDigest, n.config.Metadata.ComputeShardDigests(file.Shards)
 	description.ReloadState, description.ReloadError = reload.state, reload.problem
+	for _, shard := range reload.state.FormerShards {
+		if c.replicas != nil && c.replicas.IsStoredWithoutReplica(shard.Name) {
+			description.UnconfiguredShards = append(description.UnconfiguredShards, shard.Name)
+		}
+	}
 	description.ClockTime = n.options.Now()
 	if c.roots != nil {
 		description.AmbiguousRootsRevision = config.Revision(c.roots.GetAmbiguousRevision())

@@ -32,6 +32,9 @@ func (s *Set) ListUnconfiguredShards() ([]ct.ShardName, error) {
 	return slices.DeleteFunc(names, func(name ct.ShardName) bool { return s.replicas.Find(name) != nil }), err
 }
 
+// IsStoredWithoutReplica reports whether a shard that is not configured has a head or a promise on this disk.
+func (s *Set) IsStoredWithoutReplica(name ct.ShardName) bool { return s.storedShards.Find(name) }
+
 // AddShard adds an empty, unrecovered replica, which is suspect if Options.WasCopied. The proposed settings
 // must include the shard. An error other than that of CheckAddition is a disk fault.
 func (s *Set) AddShard(log *ct.Log) error {

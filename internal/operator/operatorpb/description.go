@@ -33,6 +33,8 @@ type NodeDescription struct {
 	RestartDigest config.RestartDigest `json:"restart_digest,omitempty"`
 	// ReloadState is zero for a release that loads its shards only when it starts.
 	ReloadState config.ReloadState `json:"reload_state,omitzero"`
+	// UnconfiguredShards are not in the configuration that the node runs, but have a head or a promise on its disk.
+	UnconfiguredShards []ct.ShardName `json:"unconfigured_shards,omitempty"`
 	// ReloadError says why the node does not run the file that it has now.
 	ReloadError string `json:"reload_error,omitempty"`
 	// ShardDigests identifies what the node advertises about each shard.

@@ -90,7 +90,7 @@ func (r *rollout) isDisconnected(h *host) bool {
 // checkSkippedNodes refuses a step of a CA rotation while a skipped lock or storage node runs without
 // the previous step. Its peers would keep their connections, so no later run could update it.
 func (r *rollout) checkSkippedNodes() error {
-	if !r.precedesTrustChange {
+	if r.nextRotationStep == "" || r.nextRotationStep == bundle.PrepareRotation {
 		return nil
 	}
 	for _, member := range r.members {

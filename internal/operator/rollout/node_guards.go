@@ -127,8 +127,8 @@ func (r *rollout) checkLockChange(installedSeeds, nextSeeds []config.Seed) error
 	return nil
 }
 
-// checkRestarts applies operator.CheckRestart to the state that each restart of runActions will find.
-func (r *rollout) checkRestarts() error {
+// checkRestarts applies operator.CheckRestart to the state that runActions will find at the restart of each selected host.
+func (r *rollout) checkRestarts(isRestarted func(*host) bool) error {
 	nodes := slices.Clone(r.members)
 	setUpdated := func(h *host) {
 		updated := operator.NodeStatus{Node: h.nextConfig.AsSeed().AsNode()}
@@ -139,7 +139,7 @@ func (r *rollout) checkRestarts() error {
 		setUpdated(h)
 	}
 	for _, h := range r.listUpdateOrder() {
-		if !r.needsRestart(h) {
+		if !isRestarted(h) {
 			continue
 		}
 		if _, err := operator.CheckRestart(nodes, h.name); err != nil {

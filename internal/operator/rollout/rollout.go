@@ -39,8 +39,8 @@ type Options struct {
 	IsDryRun     bool
 	// ConfirmChanges is called once the changes are printed. An error cancels them.
 	ConfirmChanges func() error
-	// precedesTrustChange marks the run before the step "switch" or "finish" of a CA rotation.
-	precedesTrustChange bool
+	// nextRotationStep is the step of a CA rotation that follows this run, or empty.
+	nextRotationStep bundle.RotationStep
 }
 
 type rollout struct {
@@ -64,7 +64,7 @@ func Apply(ctx context.Context, options Options) error {
 		fmt.Fprintf(options.Output, "Applying the pending changes before the step %q.\n", options.RotateAuthority)
 		pending := options
 		pending.RotateAuthority, pending.RotateCertificates = "", false
-		pending.precedesTrustChange = options.RotateAuthority != bundle.PrepareRotation
+		pending.nextRotationStep = options.RotateAuthority
 		if err := Apply(ctx, pending); err != nil {
 			return fmt.Errorf("%w\nThe step %q was not taken", err, options.RotateAuthority)
 		}
@@ -122,19 +122,26 @@ func (r *rollout) prepareActions(ctx context.Context, plan bundle.Plan) (hasActi
 		return false, err
 	}
 	if len(replaced) == 0 {
-		if err := r.supersedeReplicatedRevision(ctx, plan); err != nil {
+		if replaced, err = r.listReplicatedRevision(ctx); err != nil {
 			return false, err
 		}
 	}
-	if err := r.supersedeAmbiguousRoots(plan); err != nil {
-		return false, err
+	if len(replaced) == 0 {
+		replaced = r.listAmbiguousRevision()
+	}
+	r.previewRevision(replaced)
+	if r.nextRotationStep != "" && !r.AllowsOutage {
+		// The step restarts every node that runs after this run.
+		if err := r.checkRestarts(func(h *host) bool { return r.needsStart(h) || r.getMember(h).State != topology.StateDown }); err != nil {
+			return false, err
+		}
 	}
 	hasActions = r.printActions()
 	if r.changesMirrorMode = r.printModeChange(modes); !hasActions && !r.changesMirrorMode {
 		fmt.Fprintln(r.Output, "The hosts already run this configuration.")
 		return false, nil
 	}
-	if err := r.checkRestarts(); err != nil && !r.AllowsOutage {
+	if err := r.checkRestarts(r.needsRestart); err != nil && !r.AllowsOutage {
 		return false, err
 	}
 	if r.IsDryRun {
@@ -150,11 +157,11 @@ func (r *rollout) prepareActions(ctx context.Context, plan bundle.Plan) (hasActi
 	return true, r.supersedeRevisions(plan, replaced)
 }
 
-// supersedeReplicatedRevision raises the bundles' revision above that of the settings in force, because the
+// listReplicatedRevision returns the revision of the settings in force if the bundles must supersede it, because the
 // write sets ignore a lower one. The directory is then outdated, so ReplacedRevision must name the revision in force.
-func (r *rollout) supersedeReplicatedRevision(ctx context.Context, plan bundle.Plan) error {
+func (r *rollout) listReplicatedRevision(ctx context.Context) ([]bundle.Revision, error) {
 	if len(r.hosts) == 0 {
-		return nil
+		return nil, nil
 	}
 	next := r.hosts[0].next
 	revisions := parallel.Map(maxConcurrentSessions, r.hosts[0].nextConfig.Shards, func(_ int, shard config.Shard) config.Revision {
@@ -164,18 +171,18 @@ func (r *rollout) supersedeReplicatedRevision(ctx context.Context, plan bundle.P
 	})
 	newest := slices.Max(append(revisions, next.Revision.Number))
 	if newest == next.Revision.Number {
-		return nil
+		return nil, nil
 	}
 	if newest != r.ReplacedRevision {
-		return fmt.Errorf("the shards' settings in force have revision %d, so the nodes ignore those of this directory's revision %d.\n"+
+		return nil, fmt.Errorf("the shards' settings in force have revision %d, so the nodes ignore those of this directory's revision %d.\n"+
 			"Use the current directory, or check that this one has the intended settings and add --replace-revision %[1]d", newest, next.Revision.Number)
 	}
-	return r.supersedeRevisions(plan, []bundle.Revision{{Number: newest, Digest: "superseded"}})
+	return []bundle.Revision{{Number: newest, Digest: "superseded"}}, nil
 }
 
-// supersedeAmbiguousRoots raises an unchanged revision beside which the files of another node still
+// listAmbiguousRevision returns an unchanged revision beside which the files of another node still
 // apply. The nodes cannot order those files; only a new revision shows that the cluster file is later.
-func (r *rollout) supersedeAmbiguousRoots(plan bundle.Plan) error {
+func (r *rollout) listAmbiguousRevision() []bundle.Revision {
 	if len(r.hosts) == 0 {
 		return nil
 	}
@@ -184,7 +191,16 @@ func (r *rollout) supersedeAmbiguousRoots(plan bundle.Plan) error {
 		return nil
 	}
 	fmt.Fprintf(r.Output, "\nThe roots and blocked keys of a node with an earlier revision than %d still apply. A new revision replaces them.\n", number)
-	return r.supersedeRevisions(plan, []bundle.Revision{{Number: number, Digest: "superseded"}})
+	return []bundle.Revision{{Number: number, Digest: "superseded"}}
+}
+
+// previewRevision makes the planned actions those that follow supersedeRevisions, without changing the directory.
+func (r *rollout) previewRevision(replaced []bundle.Revision) {
+	for _, revision := range replaced {
+		for _, h := range r.hosts {
+			h.next.Revision.Number = max(h.next.Revision.Number, revision.Number+1)
+		}
+	}
 }
 
 // supersedeRevisions gives the bundles a higher revision than any in replaced.

@@ -12,6 +12,7 @@ import (
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/config"
 	"navarretrust.example/tilelog/internal/format/ct"
+	"navarretrust.example/tilelog/internal/operator"
 )
 
 // checkShardSettings refuses a changed NotAfter range, a new, past freeze_at, and the return of a retired shard.
@@ -90,11 +91,12 @@ func (r *rollout) checkAddedShard(ctx context.Context, name ct.ShardName, logID 
 	return nil
 }
 
-// checkReturningShard refuses a rolling restart that returns a created shard to service. The shard has a cold
+// checkReturningShard refuses a rolling restart that returns a created shard, or an abandoned import, to service. It has a cold
 // start, so the first restarted member would wait for the others, which are restarted only after it serves.
 func (r *rollout) checkReturningShard(ctx context.Context, name ct.ShardName, logID string) error {
 	wasRetired := slices.ContainsFunc(r.hosts, func(h *host) bool { return h.installed.RetiredLogIDs[name] == logID })
-	if !wasRetired || !slices.ContainsFunc(r.hosts, r.needsRestart) {
+	isStored := slices.ContainsFunc(r.members, func(node operator.NodeStatus) bool { return slices.Contains(node.UnconfiguredShards, name) })
+	if !wasRetired && !isStored || !slices.ContainsFunc(r.hosts, r.needsRestart) {
 		return nil
 	}
 	holderCount := 0
@@ -108,7 +110,7 @@ func (r *rollout) checkReturningShard(ctx context.Context, name ct.ShardName, lo
 		return nil
 	}
 	record, err := r.readLockRecord(ctx, logID)
-	if err == nil && !record.Head.IsCreated() {
+	if err == nil && !record.Head.IsCreated() && !isStored {
 		return nil
 	}
 	return errors.Join(fmt.Errorf("shard %s returns to service with a cold start, so a restarted node does not serve until the others are restarted too; add --allow-outage", name), err)
