@@ -8,9 +8,11 @@ and [replaces an unreadable WAL](bug-unreadable-wal-restart-loop.md) only after 
 
 **Tried and undone.** A failed read of `roots.json` counted as damage, since the lock has another copy. An independent tester of that change gave every node 3 s of EIO after a power cut.
 The embedded lock was empty, so each node overwrote its intact file, and a root that CCADB no longer listed was lost for good. That is worse than the restarts of one node.
-A fix must keep the unreadable file, and merge it once it can be read.
 
-**Open.** Both cases. Discarding the WAL without a check is unsafe, because the shard may return and a transient fault can hit every member. Keeping it unopened
-changes what the replica set tells other members about the shard, and that has not been tested. `TestUnreadableWALOfAFormerShardDoesNotPreventTheStart` is an expected failure.
+**Fix for `roots.json`.** The node starts without the file, as it does with an empty disk. It never replaces a file that it has not read, repeats the read at each poll, and merges the content once that succeeds.
+Until then, or until the file is deleted, `status` shows the error. If no node can read its file while the lock is empty, a root that only those files have is refused for that time.
 
-**Test.** `TestRestartWithUnreadableState` is the expected failure for `roots.json`.
+**Open.** The WAL. Discarding it without a check is unsafe, because the shard may return and a transient fault can hit every member. Keeping it unopened
+is unsafe too: it may refer to journal files that the start deletes, and it would not record that the directory is a copy. `TestUnreadableWALOfAFormerShardDoesNotPreventTheStart` is an expected failure.
+
+**Test.** `TestRestartWithUnreadableState` was the expected failure for `roots.json`. It now also checks that the file is kept beside an empty lock.

@@ -16,7 +16,9 @@ checkpoint before it opens its peer port. That succeeds only if the other member
 Members that fail together cannot confirm each other. A shard that is configured but not created also replays the journal, so `ErrNotCreated` suffices
 if the readable files show no head.
 
-**Limit.** Without such a majority, as after a power cut, the node keeps its files and restarts, and counts as an absent member. An unreadable copy marker also still restarts the node.
+**Limit.** Without such a majority, as after a power cut, the node keeps its files and restarts, and counts as an absent member.
+
+**The copy marker** later got the same rule. If every shard's checkpoint is readable without this node, it deletes the marker, and its directory counts as a copy. `TestUnreadableMarkerIsReplacedOnlyBesideAMajority` checks both cases.
 
 **Elsewhere.** Segments and index runs were already rebuilt after a read error, from verified copies.
 

@@ -20,7 +20,6 @@ import (
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/lock"
 	"navarretrust.example/tilelog/internal/commit/lock/member"
-	"navarretrust.example/tilelog/internal/commit/marker"
 	"navarretrust.example/tilelog/internal/commit/replica"
 	"navarretrust.example/tilelog/internal/commit/sequencer"
 	"navarretrust.example/tilelog/internal/commit/sequencer/policy"
@@ -165,7 +164,7 @@ func (n *node) openReplicas(c *components) error {
 	if !n.config.HasRole(topology.RoleStorage) {
 		return nil
 	}
-	copyMarker, err := marker.Open(n.config.DataDirectory, walDirectory)
+	copyMarker, err := n.openMarker(c)
 	if err == nil {
 		err = copyMarker.PrepareLogs()
 	}

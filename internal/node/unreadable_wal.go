@@ -3,8 +3,12 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
+	"log/slog"
+	"os"
 	"time"
 
+	"navarretrust.example/tilelog/internal/commit/marker"
 	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
@@ -24,4 +28,23 @@ func (n *node) checkPeers(c *components, name ct.ShardName, hasHead bool) error 
 		return nil
 	}
 	return err
+}
+
+// openMarker deletes an unreadable marker if no shard needs this disk. The directory then counts as a copy.
+func (n *node) openMarker(c *components) (*marker.Marker, error) {
+	copyMarker, readErr := marker.Open(n.config.DataDirectory, walDirectory)
+	if !errors.Is(readErr, marker.ErrUnreadable) {
+		return copyMarker, readErr
+	}
+	for _, log := range n.getFile().Logs {
+		// No record is discarded, so a head that the lock lacks remains evidence.
+		if err := n.checkPeers(c, log.Name, false); err != nil {
+			return nil, fmt.Errorf("%w; the file is kept, because %v", readErr, err) //nolint:errorlint // Only readErr is a fault of this node.
+		}
+	}
+	slog.Warn("replacing the copy marker, so the data directory counts as a copy", "error", readErr)
+	if err := os.Remove(n.joinDataPath(marker.FileName)); err != nil {
+		return nil, err
+	}
+	return marker.Open(n.config.DataDirectory, walDirectory)
 }

@@ -37,6 +37,9 @@ const (
 // ErrReplaced reports that something else has removed or rewritten the marker, as a restore does.
 var ErrReplaced = errors.New("the data directory was replaced while the node was running")
 
+// ErrUnreadable reports that the marker exists, but that a read of its content has failed.
+var ErrUnreadable = errors.New("the copy marker is unreadable")
+
 // statFile is unix.Statx, except in tests of other file systems.
 var statFile = unix.Statx
 
@@ -241,9 +244,12 @@ func readFileState(file *os.File, openErr error) (fileState, error) {
 	} else if openErr != nil {
 		return fileState{}, openErr
 	}
-	content, readErr := io.ReadAll(file)
-	identity, statErr := FormatIdentity(file)
-	return fileState{string(content), identity}, errors.Join(readErr, statErr)
+	content, err := io.ReadAll(file)
+	if err != nil {
+		return fileState{}, fmt.Errorf("%w: %w", ErrUnreadable, err)
+	}
+	identity, err := FormatIdentity(file)
+	return fileState{string(content), identity}, err
 }
 
 // FormatIdentity distinguishes file from every earlier one with its inode number: by the birth

@@ -90,7 +90,7 @@ func TestReadErrorsLeaveMarkerIntact(t *testing.T) {
 		_, err := Open(m.directory, "wal")
 		require.ErrorIs(t, err, unix.EIO)
 	}
-	// A node with one bad sector should nevertheless start.
+	// A node with one bad sector should nevertheless start, even if it cannot ask its peers.
 	_, err := Open(m.directory, "wal")
 	testutil.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
 	runScript(t, parent, "mv -T intact data/marker")

@@ -92,6 +92,7 @@ type Manager struct {
 	// These fields belong to Run's goroutine.
 	polledFiles, loadedFiles       [sha256.Size]byte
 	polledRevision, loadedRevision ConfigurationRevision
+	hasLoadedState                 bool
 	savedDigest                    string
 	savedAuthenticator             *authenticator
 	firstExchangeTime              time.Time
@@ -108,7 +109,7 @@ type Manager struct {
 	mergeErr error
 }
 
-// NewManager reads the files and the saved state. It fails if a file is unusable.
+// NewManager reads the files and the saved state. It fails if a file is unusable, unless the state is only unreadable.
 func NewManager(options Options) (*Manager, error) {
 	if options.CCADBURL != "" && !strings.HasPrefix(options.CCADBURL, "https://") {
 		return nil, fmt.Errorf("CCADB URL %q must start with https://", options.CCADBURL)
@@ -136,9 +137,10 @@ func NewManager(options Options) (*Manager, error) {
 		return nil, err
 	}
 	saved, err := m.loadState()
-	if err != nil {
+	if err != nil && !errors.Is(err, errUnreadableState) {
 		return nil, err
 	}
+	m.hasLoadedState = err == nil
 	factory := promauto.With(options.Registerer)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "tilelog_roots_accepted", Help: "Number of accepted root certificates."},
 		func() float64 { return float64(len(m.store.Current().certificates)) })

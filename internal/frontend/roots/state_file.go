@@ -19,13 +19,15 @@ type stateFile struct {
 	Sealed  map[string][]byte `json:"records"`
 }
 
+var errUnreadableState = errors.New("the root state file is kept until it is readable, or is deleted")
+
 // loadState treats damaged content as absent, since the lock has another copy.
 func (m *Manager) loadState() (records, error) {
 	content, err := os.ReadFile(m.options.StatePath)
 	if errors.Is(err, fs.ErrNotExist) {
 		return records{}, nil
 	} else if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", errUnreadableState, err)
 	}
 	var state stateFile
 	err = json.Unmarshal(content, &state)
@@ -38,7 +40,16 @@ func (m *Manager) loadState() (records, error) {
 	return m.authenticator.Load().openAll(state.Sealed), nil
 }
 
+// saveState never replaces a file that it has not read: a transient fault can hit all nodes while the lock is empty.
 func (m *Manager) saveState() error {
+	if !m.hasLoadedState {
+		saved, err := m.loadState()
+		if err != nil {
+			return err
+		}
+		m.mergeRecords(saved)
+		m.hasLoadedState = true
+	}
 	current, digest := m.getRecords()
 	sealer := m.authenticator.Load()
 	if digest == m.savedDigest && sealer == m.savedAuthenticator {
