@@ -113,6 +113,15 @@ func (c *competition) uploadTiles() {
 
 func TestCompetingWriters(t *testing.T) {
 	t.Parallel()
+	runCompetitions(t, false)
+}
+
+func TestCompetingWritersWithoutTagsInTheListing(t *testing.T) {
+	t.Parallel()
+	runCompetitions(t, true)
+}
+
+func runCompetitions(t *testing.T, listsOnlyKeys bool) {
 	var lapCount uint64
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -122,6 +131,7 @@ func TestCompetingWriters(t *testing.T) {
 			c.network.P99Latency, c.network.MaxDelay = c.drawDuration(4*time.Second), 20*time.Second
 			c.network.LossChance, c.network.DelayChance = c.random.Float64()/8, c.random.Float64()/5
 			c.bucket.LimitsWrites, c.bucket.OnWrite = seed%2 == 0, func(int) { c.checkBucket() }
+			c.bucket.ListsOnlyKeys = listsOnlyKeys
 			tileChance := c.random.Float64()
 			for range 60 {
 				switch c.runFor(c.drawDuration(4 * time.Second)); {

@@ -24,7 +24,7 @@ const (
 )
 
 // Find yields the end of the chain (R2), and the tags that a claim needs (R4). If hint is the number of a recently
-// confirmed object, that takes one round trip. With 0 or a bad hint, or at any sign of a restore, it reads every header.
+// confirmed object, that takes one round trip. With 0 or a bad hint, without a tag for each key, or at any sign of a restore, it reads every header.
 func (r *Ring) Find(hint uint64, callback func(State, error)) {
 	s := &search{ring: r, callback: callback, reads: make([]slotRead, r.options.SlotCount), isExhaustive: hint == 0, readLimit: minReadLimit, minReadDuration: AnswerTimeout}
 	r.watchAnswers(&s.lastAnswerTime, func() { s.finish(State{}, newTimeoutError(s.lastError)) })
@@ -204,7 +204,7 @@ func (s *search) followHint() bool {
 		s.readWindow(end.number + 1)
 	case next.isDone() && s.isListed:
 		state := s.buildState(end, witnesses)
-		if state.RestoreEvidence != end.behindReason {
+		if state.HasMissingKeys || state.RestoreEvidence != end.behindReason {
 			return false
 		}
 		s.finish(state, nil)

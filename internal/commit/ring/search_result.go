@@ -46,15 +46,17 @@ func (s *search) buildState(end *header, witnesses []*slotRead) State {
 	return state
 }
 
-// selectTags uses the listing (R4), except at the claim's key (R3) and where a read shows an object that may be newer.
+// selectTags uses the listing (R4), except at the claim's key (R3), where a read shows an object that may be newer,
+// and where the listing has no tag. Like the listing, every read has finished before the claim is sent.
 func (s *search) selectTags(endNumber uint64) []Tag {
 	tags := make([]Tag, len(s.reads))
 	for slot, read := range s.reads {
-		tags[slot] = s.listing[slot].Tag
+		listed, isListed := s.listing[slot]
+		tags[slot] = listed.Tag
 		isRecent := read.header != nil && !read.header.isPlaceholder() &&
 			read.header.number+uint64(len(tags)) > endNumber+uint64(s.ring.options.MaxInFlight)
 		isAbsent := read.isDone() && read.version.Tag == ""
-		if isRecent || isAbsent || slot == s.ring.getSlot(endNumber+1) {
+		if isRecent || isAbsent || isListed && listed.Tag == "" || slot == s.ring.getSlot(endNumber+1) {
 			tags[slot] = read.version.Tag
 		}
 	}

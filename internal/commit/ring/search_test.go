@@ -26,6 +26,27 @@ func TestHintSavesRoundTrips(t *testing.T) {
 	require.Equal(t, ring.FindRequestCount, f.bucket.GetCount+f.bucket.ListCount)
 }
 
+func TestSearchReadsTheTagsThatTheListingOmits(t *testing.T) {
+	const slotCount = 64
+	f := newFixture(t, 1, slotCount, 0)
+	f.bucket.ListsOnlyKeys = true
+	writer := f.takeOver()
+	writer.commitCovered(slotCount + 1)
+	require.Empty(t, f.find(writer.getNumber()).RestoreEvidence)
+
+	// With this record, a key without a tag adds no evidence, which would also end the use of the hint.
+	const reason = "a witness is ahead"
+	_, err := f.tryClaim(f.find(0), ring.Claim{Epoch: f.newEpoch(), BehindReason: reason})
+	require.NoError(t, err)
+	state := f.find(writer.getNumber())
+	require.Equal(t, reason, state.RestoreEvidence)
+	writer = f.claim(state)
+	writer.commitCovered(slotCount + 1)
+
+	f.bucket.Delete(int(writer.getNumber()+slotCount/2) % slotCount)
+	require.Contains(t, f.find(writer.getNumber()).RestoreEvidence, "missing")
+}
+
 func TestSearchOfEveryKeyRepeatsNoReadOnASlowService(t *testing.T) {
 	f := newFixture(t, 1, 0, 0)
 	writer := f.takeOver()

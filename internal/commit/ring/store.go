@@ -29,7 +29,7 @@ type Object struct {
 // Store is one shard's keys, which are numbered from 0. Its reads are strongly consistent. It follows the
 // rules of Environment. After an error, a timeout included, a PUT may take effect at any later time.
 type Store interface {
-	// ListSlots yields the keys that exist.
+	// ListSlots yields the keys that exist. Their tags may be empty, because S3's listing need not have them.
 	ListSlots(timeout time.Duration, callback func(map[int]Version, error))
 	// GetSlot yields the key's first maxBytes bytes.
 	GetSlot(slot, maxBytes int, timeout time.Duration, callback func(Object, error))

@@ -66,11 +66,16 @@ func (c *ringClients) RoundTrip(request *http.Request) (*http.Response, error) {
 	return response, nil
 }
 
-func (c *ringClients) newVersion(tag string, lastModified time.Time) (ring.Version, error) {
+func (c *ringClients) newVersion(tag string, lastModified time.Time) ring.Version {
+	return ring.Version{Tag: ring.Tag(tag), LastModified: lastModified, ServiceTime: time.Unix(c.serviceTime.Load(), 0)}
+}
+
+// newTaggedVersion is for the response to a GET or a PUT, where an empty tag would mean an absent key.
+func (c *ringClients) newTaggedVersion(tag string, lastModified time.Time) (ring.Version, error) {
 	if tag == "" {
 		return ring.Version{}, errors.New("the response has no ETag")
 	}
-	return ring.Version{Tag: ring.Tag(tag), LastModified: lastModified, ServiceTime: time.Unix(c.serviceTime.Load(), 0)}, nil
+	return c.newVersion(tag, lastModified), nil
 }
 
 // RingStore is a shard's ring.BlockingStore.
@@ -104,9 +109,7 @@ func (s RingStore) ListSlots(ctx context.Context) (map[int]ring.Version, error) 
 		if err != nil || slot < 0 || slot >= ring.DefaultSlotCount || object.Key != s.formatSlotKey(slot) {
 			continue
 		}
-		if versions[slot], err = clients.newVersion(object.ETag, object.LastModified); err != nil {
-			return nil, s.bucket.wrapError("LIST", object.Key, err)
-		}
+		versions[slot] = clients.newVersion(object.ETag, object.LastModified)
 	}
 	// The iterator ends without an error when ctx does, and a partial listing would show missing keys.
 	return versions, s.bucket.wrapError("LIST", prefix, ctx.Err())
@@ -138,7 +141,7 @@ func (s RingStore) getPrefix(ctx context.Context, key string, maxBytes int) (obj
 	if object.Content, err = io.ReadAll(io.LimitReader(body, int64(maxBytes))); err != nil {
 		return ring.Object{}, err
 	}
-	object.Version, err = s.bucket.ringClients.newVersion(info.ETag, info.LastModified)
+	object.Version, err = s.bucket.ringClients.newTaggedVersion(info.ETag, info.LastModified)
 	return object, err
 }
 
@@ -168,7 +171,7 @@ func (s RingStore) PutSlot(ctx context.Context, slot int, expected ring.Tag, con
 	if err != nil {
 		return ring.Version{}, s.bucket.wrapError("PUT", key, err)
 	}
-	version, err := clients.newVersion(info.ETag, time.Time{})
+	version, err := clients.newTaggedVersion(info.ETag, time.Time{})
 	return version, s.bucket.wrapError("PUT", key, err)
 }
 

@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"context"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -69,6 +70,20 @@ func TestRingClaimOutlastsALostResponseWithUnquotedTags(t *testing.T) {
 	require.Len(t, object.Content, 10)
 	require.Equal(t, object.Tag, testutil.Must(store.ListSlots(t.Context()))[1].Tag)
 	require.False(t, object.ServiceTime.Before(object.LastModified))
+}
+
+func TestRingKeyIsListedWithoutItsTag(t *testing.T) {
+	f := newFixture(t)
+	store, _ := f.openRingStore(func(response http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		response.Header().Set("Last-Modified", "Fri, 01 Jan 2027 00:00:00 GMT")
+		_, _ = io.WriteString(response, "<ListBucketResult><Contents><Key>logs/2027h1/mirror/ring/007</Key></Contents></ListBucketResult>")
+	})
+	versions, err := store.ListSlots(t.Context())
+	require.NoError(t, err)
+	require.Contains(t, versions, 7)
+	require.Empty(t, versions[7].Tag)
+	_, err = store.GetSlot(t.Context(), 7, 10)
+	require.ErrorContains(t, err, "no ETag")
 }
 
 func TestFailedRequestShowsNoAbsentRingKey(t *testing.T) {

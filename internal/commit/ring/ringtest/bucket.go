@@ -30,6 +30,8 @@ type Bucket struct {
 	IsDown bool
 	// LimitsWrites refuses a second write of a key within 1 s.
 	LimitsWrites bool
+	// ListsOnlyKeys omits the tags and the modification times from a listing.
+	ListsOnlyKeys bool
 	// OnWrite, if not nil, runs after each PUT that takes effect.
 	OnWrite func(slot int)
 	// The counts include the requests that fail.
@@ -56,7 +58,11 @@ func (b *Bucket) ListSlots(context.Context) (map[int]ring.Version, error) {
 	}
 	versions := make(map[int]ring.Version, len(b.objects))
 	for slot := range b.objects {
-		versions[slot] = b.getVersion(slot)
+		version := b.getVersion(slot)
+		if b.ListsOnlyKeys {
+			version = ring.Version{ServiceTime: version.ServiceTime}
+		}
+		versions[slot] = version
 	}
 	return versions, nil
 }
