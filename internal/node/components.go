@@ -339,7 +339,7 @@ func (n *node) openRoots(c *components) (err error) {
 	return nil
 }
 
-// startPublicServer precedes the reading of the data directory, so that requests get a 503
+// startPublicServer precedes the reading of the data directory, so that requests wait or get a 503
 // meanwhile. After a refused connection, a CT client backs off exponentially.
 func (n *node) startPublicServer(c *components) error {
 	if !n.config.ServesPublic() {

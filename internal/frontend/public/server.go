@@ -76,9 +76,10 @@ type Server struct {
 	startShutdown   context.CancelFunc
 }
 
-// NewServer returns a server that is not yet listening. Until SetHandlers, it refuses every request.
+// NewServer returns a server that is not yet listening. It may serve before SetHandlers.
 func NewServer(refusals *refusal.Writer) *Server {
 	s := &Server{router: router{refusals: refusals}, handshakes: newHandshakeBudget(runtime.GOMAXPROCS(0)), drops: newDropReporter()}
+	s.router.startupHold, s.router.endStartupHold = context.WithTimeout(context.Background(), admission.HoldTimeout)
 	s.pools.bySource = map[admission.Client]*connectionPool{}
 	s.filter = &synFilter{drops: s.drops, sharesByCause: map[dropCause]passShares{}}
 	s.throttle.setPassShares, s.handshakes.setPassShares = s.filter.setPassShares, s.filter.setPassShares
@@ -88,8 +89,11 @@ func NewServer(refusals *refusal.Writer) *Server {
 	return s
 }
 
-// SetHandlers replaces the handlers for later requests.
-func (s *Server) SetHandlers(handlers Handlers) { s.router.handlers.Store(&handlers) }
+// SetHandlers replaces the handlers for later requests, and for those that wait for the first handlers.
+func (s *Server) SetHandlers(handlers Handlers) {
+	s.router.handlers.Store(&handlers)
+	s.router.endStartupHold()
+}
 
 // recordSubmission reports whether the connection is throttled.
 func (s *Server) recordSubmission(client *socket, status int) bool {
@@ -117,13 +121,17 @@ type router struct {
 	// prefixes and handlers are nil until they are set.
 	prefixes atomic.Pointer[Prefixes]
 	handlers atomic.Pointer[Handlers]
+	// Until startupHold ends, requests wait for handlers, because a load balancer may not have noticed the
+	// restart, and retries no 503. Health checks fail at once, so it has noticed a start that takes longer.
+	startupHold    context.Context
+	endStartupHold context.CancelFunc
 
 	submissionRefusal atomic.Pointer[error]
 }
 
 func (r *router) serveRequest(response http.ResponseWriter, request *http.Request, occupied *slot, timing admission.Timing) {
 	allowAnyOrigin(response)
-	fullPath, handlers := request.URL.Path, r.handlers.Load()
+	fullPath := request.URL.Path
 	if prefixes := r.prefixes.Load(); prefixes != nil {
 		fullPath = prefixes.ResolvePath(request.Host, fullPath)
 	}
@@ -142,7 +150,11 @@ func (r *router) serveRequest(response http.ResponseWriter, request *http.Reques
 		r.refusals.Write(response, refusal.OtherEndpoint, *reason)
 		return
 	}
+	if r.handlers.Load() == nil && !isHealthCheck {
+		<-r.startupHold.Done()
+	}
 	var err error
+	handlers := r.handlers.Load()
 	if handlers == nil {
 		err = errStarting
 	} else if !isHealthCheck {
