@@ -40,3 +40,5 @@ Cutting uncommitted heads every second, and putting only every twelfth, was cons
 R4 takes the first lap's tags from one listing, so a service whose listing has no `ETag` cannot hold a ring, and the takeover says so. Three scripts of public reports have such a mock, and fail at the shard's creation.
 Reading all 256 keys instead was rejected, because S3's listing always has the tags. With them added to a copy of the mock, two scripts pass. The third requires a write of `generation.json` every 3 s, which this mode omits by C3;
 its checkpoints were at most 1.2 s apart. All three have Go tests.
+
+**Later.** S3's reference marks `ETag` in a listing as optional, and f6fdc95 did not need it. A search now [reads the keys whose tags the listing omits](finds-after-the-mirror.md#listings-without-tags).
