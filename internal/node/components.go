@@ -206,6 +206,7 @@ func (n *node) openWriteSets(c *components) error {
 	records := lock.NewSharedReader(c.lock)
 	c.writeSets = writeset.NewClient(writeset.Options{
 		Transport: transport, Monitor: c.monitor, Logs: n.getFile().Logs, Lock: records, Nodes: c.registry.Nodes, Zone: n.config.Zone, WriteSetSize: n.config.WriteSetSize,
+		IsLockNode:       n.config.HasRole(topology.RoleLock),
 		GetRelayedRecord: func(id ct.LogID) []byte { return c.registry.GetRelayedValue(lock.FormatKey(id)) },
 	})
 	c.shardCheck = n.openShardCheck(c, records)

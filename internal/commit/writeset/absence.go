@@ -17,6 +17,7 @@ import (
 )
 
 // These bound a node's rate of new connections, because all nodes of a large cluster may start together.
+// A lock node omits the interval: there are only a few, and all other nodes wait for their proofs.
 const absenceGroupSize, absenceGroupInterval = 16, 500 * time.Millisecond
 
 var (
@@ -51,8 +52,11 @@ func (c *Client) ProveAbsence(ctx context.Context, log *ct.Log, storageNodes []t
 				silent = append(silent, node)
 			}
 		}
-		if delay = absenceGroupInterval; record.MayBeCreated(reports) {
+		if record.MayBeCreated(reports) {
 			return errLostByLock
+		}
+		if !c.options.IsLockNode {
+			delay = absenceGroupInterval
 		}
 	}
 	if !record.ProvesAbsence(reports, storageNodes, writeSetSize) {

@@ -3,13 +3,16 @@ package writeset_test
 import (
 	"context"
 	"log/slog"
+	"strconv"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"navarretrust.example/tilelog/internal/cluster/peer/peertest"
+	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/commit/replica"
 	"navarretrust.example/tilelog/internal/commit/sequencer/sequencertest"
@@ -58,6 +61,30 @@ func TestAbsenceNeedsAllButFHostsOfLargeCluster(t *testing.T) {
 
 	cluster.Peers[23].Stop()
 	require.ErrorContains(t, proveAbsence(), "storage hosts must confirm", "two hosts are silent")
+}
+
+func TestOnlyLockNodesProveAbsenceWithoutIntervals(t *testing.T) {
+	for isLockNode, expectedDuration := range map[bool]time.Duration{true: 0, false: 31 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			logs := []*ct.Log{newSigner().Log}
+			replicas := testutil.Must(replica.Open(replica.Options{
+				Name: "local", Logs: logs, FS: pebblefs.Adapt(vfs.NewMem()), Directory: "/wal", WallClock: time.Now, Logger: slog.Default(),
+				Fail: func(err error) { t.Error(err) },
+			}))
+			// The local replica answers for every host, so no call takes any time.
+			nodes := make([]topology.Node, 1000)
+			for index := range nodes {
+				nodes[index] = topology.Node{Name: "local", Host: strconv.Itoa(index), Roles: []topology.Role{topology.RoleStorage}}
+			}
+			client := writeset.NewClient(writeset.Options{
+				Transport: writeset.Transport{Replicas: replicas}, Logs: logs, Lock: emptyLock{}, WriteSetSize: 3, IsLockNode: isLockNode,
+				Nodes: func() []topology.Node { return nodes },
+			})
+			startTime := time.Now()
+			require.NoError(t, client.ProveAbsence(t.Context(), logs[0], nodes))
+			require.Equal(t, expectedDuration, time.Since(startTime))
+		})
+	}
 }
 
 func TestSilenceDoesNotShowThatShardIsNotCreated(t *testing.T) {

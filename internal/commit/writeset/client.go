@@ -53,6 +53,8 @@ type Options struct {
 	Zone string
 	// WriteSetSize is 2f+1, according to the configuration.
 	WriteSetSize int
+	// IsLockNode means that this node is one of the few that prove absences for the others.
+	IsLockNode bool
 }
 
 // Client is safe for concurrent use.
