@@ -42,6 +42,11 @@ func (s *shard) checkEntryAllowed() error {
 	}
 }
 
+func (s *shard) proposesSynchronous(member topology.NodeName) bool {
+	report, _ := s.getReport(member)
+	return report.ProposedSettings.WaitsForMirror
+}
+
 // prepareModeEntry runs at each tick. It creates the ring's keys while commits continue.
 func (s *shard) prepareModeEntry() {
 	if !s.isServing() || s.term.head.Mirror.Mode != protocol.Asynchronous || s.env.Now().Before(s.entry.nextAttemptTime) ||

@@ -35,6 +35,7 @@ type ringAccess struct {
 	// nextHaltTime delays the next attempt to store a ForkReason, until hasStoredHalt.
 	nextHaltTime  time.Time
 	hasStoredHalt bool
+	haltRetry     haltRetry
 }
 
 // openRing acts only in the shard's first event. The environment may be incomplete before that.

@@ -31,6 +31,7 @@ func (t *takeover) checkForRollback(reports protocol.Reports, adopted protocol.H
 func (t *takeover) newFacts(reports protocol.Reports, adopted protocol.Head) verdict.Facts {
 	return verdict.Facts{
 		Log: t.signer.Log, Node: t.machine.Name, HasMirror: t.machine.HasMirror,
+		ProposesAsynchronous: !t.machine.Settings[t.signer.Name].WaitsForMirror, SynchronousProposerCount: adopted.Membership.Current.Count(t.proposesSynchronous),
 		IsCreation: t.cause == CauseCreation, IsOperatorRecovery: t.isRecoveringByOperator(),
 		Reports: reports, Adopted: adopted, Record: t.record, Restriction: t.restriction, ObservedCommitSize: t.minTailSize,
 		IsRingOpen: t.isRingOpen() && t.cause != CauseCreation || t.isDetaching,

@@ -98,6 +98,7 @@ func (s *shard) advance() {
 		if t.err != nil {
 			s.endTerm(t.err)
 			s.recordFailure(t)
+			s.recordHalt(t)
 		}
 	}
 	s.refuseQueue()
@@ -159,6 +160,8 @@ func (s *shard) setProblem(err error) {
 	problem := ""
 	if err != nil {
 		problem = err.Error()
+	} else {
+		s.mirror.haltRetry = haltRetry{}
 	}
 	s.problemReason = verdict.GetReason(err)
 	if problem != s.problem && problem != "" {

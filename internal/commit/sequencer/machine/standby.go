@@ -118,7 +118,7 @@ func (s *shard) watchSequencer() {
 		s.setProblem(err)
 		// After a cold start, each shard goes to its first standby.
 		s.nextAttemptTime = now.Add(time.Duration(slices.Index(s.plan.standbys, s.machine.Name)) * standbyStagger)
-	} else if !now.Before(s.nextAttemptTime) && s.hasStaggerElapsed() {
+	} else if !now.Before(s.nextAttemptTime) && !s.isHaltRetryDelayed() && s.hasStaggerElapsed() {
 		s.startTerm(CauseMissingHeartbeat, nil)
 	}
 }

@@ -9,6 +9,9 @@ func JudgeCreation(f Facts) Verdict {
 	if required := f.Restriction.RequiredHead; !head.Covers(required) {
 		return Verdict{Refusal: NewHalt(ReasonRequiredHeadAhead, "the key has signed a later checkpoint, of size %d", required.Size)}
 	}
+	if refusal := f.checkFirstMode(); refusal != nil {
+		return Verdict{Refusal: refusal}
+	}
 	if f.Survey == nil {
 		return Verdict{MissingFact: SurveyFact}
 	}
@@ -35,4 +38,14 @@ func JudgeCreation(f Facts) Verdict {
 		reason = ReasonMirrorUnavailable
 	}
 	return Verdict{Refusal: NewRefusal(reason, "every witness and the mirror must answer: %v", f.Outside.Err)}
+}
+
+// checkFirstMode keeps the file of f.Node from starting a shard whose receipts do not wait for the mirror. No head has settings yet.
+func (f Facts) checkFirstMode() *Refusal {
+	writeSet := f.Adopted.Membership.Current
+	if f.Adopted.Epoch.Counter != 0 || !f.ProposesAsynchronous || f.SynchronousProposerCount < writeSet.Majority() {
+		return nil
+	}
+	return NewRefusal(ReasonModeDeviates, "node %s cannot start the shard, because its file has no synchronous mirror, unlike those of %d of the %d members; run `tilelog apply`",
+		f.Node, f.SynchronousProposerCount, len(writeSet))
 }

@@ -27,6 +27,8 @@ const (
 	ReasonSuccessorUnknown Reason = "successor_unknown"
 	// ReasonSourceMissing means that this node's file lacks a witness or the mirror.
 	ReasonSourceMissing Reason = "source_missing"
+	// ReasonModeDeviates means that this node's file would start a new shard in asynchronous mode, against the members' files.
+	ReasonModeDeviates Reason = "mode_deviates"
 	// ReasonSourcesUnconfirmed means that too few standbys have reported their sources.
 	ReasonSourcesUnconfirmed Reason = "sources_unconfirmed"
 	ReasonMirrorUnavailable  Reason = "mirror_unavailable"

@@ -111,6 +111,9 @@ func (f Facts) judgeOutsideEvidence() Verdict {
 	if f.Adopted.IsPinned() {
 		return Verdict{} // The shard signs no checkpoint, so it cannot fork.
 	}
+	if refusal := f.checkFirstMode(); refusal != nil {
+		return Verdict{Refusal: refusal}
+	}
 	if f.Survey == nil {
 		return Verdict{MissingFact: SurveyFact}
 	}

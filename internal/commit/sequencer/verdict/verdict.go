@@ -14,6 +14,9 @@ type Facts struct {
 	// Node runs the takeover, and HasMirror is from its file.
 	Node      topology.NodeName
 	HasMirror bool
+	// ProposesAsynchronous means that this file does not ask for the synchronous mode. The files of SynchronousProposerCount members do.
+	ProposesAsynchronous     bool
+	SynchronousProposerCount int
 	// IsCreation and IsOperatorRecovery identify the command that started the takeover, if any.
 	IsCreation, IsOperatorRecovery bool
 
