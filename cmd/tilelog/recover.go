@@ -77,7 +77,7 @@ restored from snapshots, or are copies.`,
 				_, err := fmt.Fprintf(output, "Shard %s is not created, so it is skipped.\n", log.Name)
 				return err
 			}
-			err := connection.RecoverShard(ctx, output, log, known)
+			err := connection.RecoverShard(ctx, output, log, known, forecasts[i].OmitsMember || !needsConfirmation(command))
 			if len(arguments) == 0 && !isSupplied && errors.Is(err, operator.ErrBeingImported) {
 				_, err = fmt.Fprintf(output, "Shard %s is being imported, so it is skipped.\n", log.Name)
 			}
@@ -90,11 +90,16 @@ restored from snapshots, or are copies.`,
 	})
 }
 
-// confirmRecovery asks only on a terminal, and not with --yes.
+// needsConfirmation is true only on a terminal, and not with --yes.
+func needsConfirmation(command *cobra.Command) bool {
+	isConfirmed, _ := command.Flags().GetBool("yes") // Without the flag, the command asks.
+	input, isFile := command.InOrStdin().(*os.File)
+	return !isConfirmed && isFile && term.IsTerminal(int(input.Fd()))
+}
+
 func confirmRecovery(command *cobra.Command) error {
-	isConfirmed, err := command.Flags().GetBool("yes")
-	if input, isFile := command.InOrStdin().(*os.File); err != nil || isConfirmed || !isFile || !term.IsTerminal(int(input.Fd())) {
-		return err
+	if !needsConfirmation(command) {
+		return nil
 	}
 	return readConfirmation(command)
 }

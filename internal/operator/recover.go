@@ -82,14 +82,14 @@ func (c *Connection) hasLostReservation(ctx context.Context, log *ct.Log) bool {
 
 // RecoverShard asks a sequencer to resume a shard. The sequencer alone judges the
 // evidence. known are checkpoints from outside the cluster: if one proves a fork, the
-// shard is permanently halted.
-func (c *Connection) RecoverShard(ctx context.Context, output io.Writer, log *ct.Log, known []ct.Checkpoint) error {
-	newest := findNewestCheckpoint(known)
+// shard is permanently halted. Unless mayOmitMember, the sequencer omits no member that an automatic takeover would await.
+func (c *Connection) RecoverShard(ctx context.Context, output io.Writer, log *ct.Log, known []ct.Checkpoint, mayOmitMember bool) error {
+	recovery := sequencer.Recovery{SignedNote: findNewestCheckpoint(known).Note, RequiresQuorum: !mayOmitMember}
 	err := retryCommand(ctx, output, func(ctx context.Context) (err error) {
 		if len(known) == 0 && c.hasLostReservation(ctx, log) {
 			_ = c.Sequencer.ReserveImport(ctx, log.Name) // Recover reports the resulting state.
 		}
-		if err = c.Sequencer.Recover(ctx, log.Name, newest.Note); err == nil {
+		if err = c.Sequencer.Recover(ctx, log.Name, recovery); err == nil {
 			_, err = c.WriteSets.ReadCheckpoint(ctx, log.Name)
 		} else if errors.Is(err, sequencer.ErrAlreadyExists) && c.isBeingImported(ctx, log) {
 			return ErrBeingImported

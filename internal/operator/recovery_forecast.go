@@ -22,6 +22,8 @@ type RecoveryForecast struct {
 	Summary string
 	// ForkRisks lists the conditions, which no node can check, under which the recovery forks the log.
 	ForkRisks []string
+	// OmitsMember means that ForkRisks were listed while a member that an automatic takeover awaits did not answer.
+	OmitsMember bool
 	// IsLost means that only the mirror has the shard, so that RecoverShard does not apply.
 	IsLost bool
 }
@@ -37,6 +39,12 @@ func (f RecoveryForecast) String() string {
 // ForecastRecovery applies the sequencer's rules to s. known are checkpoints from outside the cluster.
 func (s RecoveryState) ForecastRecovery(known []ct.Checkpoint) RecoveryForecast {
 	facts := s.newFacts(known)
+	forecast := s.judgeFacts(facts)
+	forecast.OmitsMember = len(forecast.ForkRisks) > 0 && !facts.Adopted.Membership.HasTakeoverQuorum(s.reports.IsTrusted, s.reports.Contains)
+	return forecast
+}
+
+func (s RecoveryState) judgeFacts(facts verdict.Facts) RecoveryForecast {
 	if refusal := verdict.CheckRestriction(facts.Restriction); refusal != nil {
 		return RecoveryForecast{Summary: describeRefusal(refusal)}
 	}

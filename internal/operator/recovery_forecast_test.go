@@ -78,6 +78,7 @@ func TestForecastRecoveryOfASynchronousShard(t *testing.T) {
 			forecast := state.ForecastRecovery(nil)
 			require.Contains(t, forecast.Summary, test.summary)
 			require.Equal(t, test.canFork, len(forecast.ForkRisks) > 0)
+			require.Equal(t, test.canFork && len(state.reports) < 3, forecast.OmitsMember)
 		})
 	}
 }
@@ -129,6 +130,7 @@ func TestForecastRecovery(t *testing.T) {
 			require.Contains(t, strings.Join(forecast.ForkRisks, "\n"), test.risk)
 			require.Equal(t, test.risk != "", strings.Contains(forecast.String(), "FORKS"), forecast)
 			require.Equal(t, name == "total loss", forecast.IsLost)
+			require.Equal(t, name == "absent member", forecast.OmitsMember)
 		})
 	}
 }

@@ -44,10 +44,13 @@ func (c *Client) Create(ctx context.Context, shard ct.ShardName) error {
 // Recover resumes a shard that has lost its lock record, or a member during a cold
 // start. It fails with ErrHalted and the evidence if entries may have been lost.
 // checkpoint is optional: a signed note from outside, which can only cause a refusal.
-func (c *Client) Recover(ctx context.Context, shard ct.ShardName, checkpoint []byte) error {
-	action := &sequencerpb.Command_Recover_{Recover: &sequencerpb.Command_Recover{Checkpoint: checkpoint}}
+func (c *Client) Recover(ctx context.Context, shard ct.ShardName, recovery Recovery) error {
+	action := &sequencerpb.Command_Recover_{Recover: &sequencerpb.Command_Recover{Checkpoint: recovery.SignedNote, RequiresQuorum: recovery.RequiresQuorum}}
 	return c.sendToStandby(ctx, &sequencerpb.Command{Shard: string(shard), Action: action})
 }
+
+// Recovery has the arguments of Recover.
+type Recovery = machine.Recovery
 
 // MirrorRecovery has the arguments of RecoverFromMirror.
 type MirrorRecovery = machine.MirrorRecovery

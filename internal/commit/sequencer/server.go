@@ -112,7 +112,7 @@ func dispatchCommand(m *machine.Machine, command *sequencerpb.Command, done func
 	case *sequencerpb.Command_CheckImport:
 		m.CheckImport(shard, action.CheckImport, ct.Timestamp(command.LastEntryTimestamp), command.PinsCheckpoint, done)
 	case *sequencerpb.Command_Recover_:
-		m.Recover(shard, action.Recover.Checkpoint, done)
+		m.Recover(shard, Recovery{SignedNote: action.Recover.Checkpoint, RequiresQuorum: action.Recover.RequiresQuorum}, done)
 	case *sequencerpb.Command_RecoverFromMirror_:
 		arguments := action.RecoverFromMirror
 		m.RecoverFromMirror(shard, MirrorRecovery{SignedNote: arguments.Checkpoint, IsCopyTrusted: arguments.IsCopyTrusted, IsDryRun: arguments.IsDryRun}, done)

@@ -13,6 +13,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
+	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
@@ -227,7 +228,9 @@ func (o *operator) runWithinFaultModel(h *host, start func(*host, func(error))) 
 	o.network.faultRate = faultRate
 }
 
-func startRecovery(h *host, done func(error)) { h.process.machine.Recover(shardName, nil, done) }
+func startRecovery(h *host, done func(error)) {
+	h.process.machine.Recover(shardName, machine.Recovery{}, done)
+}
 
 // runStep applies one operation, and continues before, during or after the cluster's reaction to it.
 func (o *operator) runStep(step operation) {

@@ -81,7 +81,9 @@ func (h *host) startTakeover() {
 }
 
 func (h *host) runRecover(checkpoint []byte) error {
-	return h.world.runCommand(func(done func(error)) { h.process.machine.Recover(shardName, checkpoint, done) })
+	return h.world.runCommand(func(done func(error)) {
+		h.process.machine.Recover(shardName, machine.Recovery{SignedNote: checkpoint}, done)
+	})
 }
 
 func (h *host) rollBack(snapshot *vfs.MemFS) {

@@ -48,19 +48,26 @@ func (m *Machine) Create(name ct.ShardName, done func(error)) {
 	})
 }
 
-// Recover takes over although members are missing or the lock has no record, if
-// the members that answer prove that nothing acknowledged is lost. It does
-// nothing for a shard that has a working sequencer. signedNote is an optional
-// checkpoint that the recovered tree must cover.
-func (m *Machine) Recover(name ct.ShardName, signedNote []byte, done func(error)) {
-	m.startRecovery(name, signedNote, nil, done)
+// Recovery has the arguments of Recover.
+type Recovery struct {
+	// SignedNote is an optional checkpoint that the recovered tree must cover.
+	SignedNote []byte
+	// RequiresQuorum means that the operator has not confirmed the risk of omitting a member that an automatic takeover would await.
+	RequiresQuorum bool
 }
 
-// startRecovery is Recover, or RecoverFromMirror if recovery is not nil.
-func (m *Machine) startRecovery(name ct.ShardName, signedNote []byte, recovery *MirrorRecovery, done func(error)) {
+// Recover takes over although members are missing or the lock has no record, if
+// the members that answer prove that nothing acknowledged is lost. It does
+// nothing for a shard that has a working sequencer.
+func (m *Machine) Recover(name ct.ShardName, recovery Recovery, done func(error)) {
+	m.startRecovery(name, recovery, nil, done)
+}
+
+// startRecovery is Recover, or RecoverFromMirror if fromMirror is not nil.
+func (m *Machine) startRecovery(name ct.ShardName, recovery Recovery, fromMirror *MirrorRecovery, done func(error)) {
 	m.runCommand(name, done, func(s *shard) error {
-		if len(signedNote) > 0 {
-			checkpoint, err := s.signer.VerifyCheckpoint(signedNote)
+		if len(recovery.SignedNote) > 0 {
+			checkpoint, err := s.signer.VerifyCheckpoint(recovery.SignedNote)
 			if err != nil {
 				return err
 			}
@@ -70,7 +77,7 @@ func (m *Machine) startRecovery(name ct.ShardName, signedNote []byte, recovery *
 			done(nil)
 		} else {
 			s.startTerm(CauseOperatorRecovery, done)
-			s.term.takeover.recovery = recovery
+			s.term.takeover.recovery, s.term.takeover.requiresQuorum = fromMirror, recovery.RequiresQuorum
 		}
 		return nil
 	})

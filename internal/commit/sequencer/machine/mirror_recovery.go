@@ -30,7 +30,7 @@ type MirrorRecovery struct {
 // RecoverFromMirror continues a synchronous shard from the bucket, on the storage nodes that
 // answer. It does nothing for a shard that has a working sequencer.
 func (m *Machine) RecoverFromMirror(name ct.ShardName, recovery MirrorRecovery, done func(error)) {
-	m.startRecovery(name, recovery.SignedNote, &recovery, func(err error) {
+	m.startRecovery(name, Recovery{SignedNote: recovery.SignedNote}, &recovery, func(err error) {
 		if errors.Is(err, errDryRunPassed) {
 			err = nil
 		}

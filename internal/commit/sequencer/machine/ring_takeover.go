@@ -270,7 +270,7 @@ func (t *takeover) selectHead(reports protocol.Reports, diskHead protocol.Head) 
 		return diskHead, err
 	}
 	if t.ring.writer == nil {
-		return diskHead, t.checkForRollback(reports, diskHead)
+		return diskHead, t.checkDiskHead(reports, diskHead)
 	}
 	if t.cause == CauseCreation {
 		t.ring.suffix = ring.Commit{Start: diskHead.Size, IsDiscontinuous: true}
@@ -298,7 +298,17 @@ func (t *takeover) selectHead(reports protocol.Reports, diskHead protocol.Head) 
 		return diskHead, err
 	}
 	t.ring.suffix = ring.Commit{Start: diskHead.Size, IsDiscontinuous: true}
-	return diskHead, t.checkForRollback(reports, diskHead)
+	return diskHead, t.checkDiskHead(reports, diskHead)
+}
+
+// checkDiskHead is checkForRollback, but omits a member only with the operator's confirmation. The
+// command's forecast may have reached that member, or may have taken the ring for its substitute.
+func (t *takeover) checkDiskHead(reports protocol.Reports, head protocol.Head) error {
+	if t.requiresQuorum && head.Membership.HasMajority(reports.Contains) && !t.hasDiskQuorum(reports) {
+		return fmt.Errorf("%w; if they are lost, repeat the command with --yes, which FORKS the log if a node that answers was rolled back to a snapshot",
+			verdict.NewQuorumRefusal(head.Membership, reports.Contains))
+	}
+	return t.checkForRollback(reports, head)
 }
 
 // resumeFromRing accepts any majority, whatever its disks hold (T6).

@@ -28,6 +28,8 @@ type takeover struct {
 	imported *ImportedTree
 	// recovery is set only for RecoverFromMirror.
 	recovery *MirrorRecovery
+	// requiresQuorum is Recovery.RequiresQuorum.
+	requiresQuorum bool
 
 	// probedMembers are polled in addition to the write set, during probePeers.
 	probedMembers protocol.WriteSet

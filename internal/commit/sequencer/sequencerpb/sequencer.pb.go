@@ -897,9 +897,11 @@ func (*Command_ReserveImport) Descriptor() ([]byte, []int) {
 type Command_Recover struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Optional: a signed checkpoint that the recovered tree must cover.
-	Checkpoint    []byte `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Checkpoint []byte `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// See machine.Recovery.
+	RequiresQuorum bool `protobuf:"varint,2,opt,name=requires_quorum,json=requiresQuorum,proto3" json:"requires_quorum,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Command_Recover) Reset() {
@@ -937,6 +939,13 @@ func (x *Command_Recover) GetCheckpoint() []byte {
 		return x.Checkpoint
 	}
 	return nil
+}
+
+func (x *Command_Recover) GetRequiresQuorum() bool {
+	if x != nil {
+		return x.RequiresQuorum
+	}
+	return false
 }
 
 // See machine.MirrorRecovery.
@@ -1136,7 +1145,7 @@ const file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
 	"\x17queue_delay_nanoseconds\x18\t \x01(\x03R\x15queueDelayNanosecondsB\f\n" +
 	"\n" +
 	"_sequencerB\x18\n" +
-	"\x16_residence_nanoseconds\"\xf5\b\n" +
+	"\x16_residence_nanoseconds\"\x9e\t\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12>\n" +
 	"\x06create\x18\x02 \x01(\v2$.tilelog.sequencer.v1.Command.CreateH\x00R\x06create\x12T\n" +
@@ -1157,11 +1166,12 @@ const file_internal_commit_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
 	"\x0fpins_checkpoint\x18\x14 \x01(\bR\x0epinsCheckpoint\x120\n" +
 	"\x14last_entry_timestamp\x18\x15 \x01(\x04R\x12lastEntryTimestamp\x1a\b\n" +
 	"\x06Create\x1a\x0f\n" +
-	"\rReserveImport\x1a)\n" +
+	"\rReserveImport\x1aR\n" +
 	"\aRecover\x12\x1e\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\fR\n" +
-	"checkpoint\x1ay\n" +
+	"checkpoint\x12'\n" +
+	"\x0frequires_quorum\x18\x02 \x01(\bR\x0erequiresQuorum\x1ay\n" +
 	"\x11RecoverFromMirror\x12\x1e\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\fR\n" +
