@@ -72,7 +72,7 @@ type Options struct {
 	Tiles     *tiles.Reader
 	Scheduler *scheduler.Scheduler
 	// GetServedHead selects the shards that this node publishes. Two publishers are safe.
-	// The head's generation and mode are those of a signed head.
+	// The head's epoch, generation and mode are those of a signed head.
 	GetServedHead func(ct.ShardName) (head protocol.Head, isSequencer bool)
 	// IsMonitored, if not nil, reports whether monitors read a shard from the mirror. IsStandby is required for such shards.
 	IsMonitored, IsStandby func(ct.ShardName) bool
@@ -115,6 +115,8 @@ type shard struct {
 	takeovers  chan struct{}
 	// lastUpload is the mirror's newest complete publication, until waitForUpload takes it.
 	lastUpload atomic.Pointer[publication]
+	// uploadEpoch is nil before the first upload. All that mirror knows of the tiles was read or written in that epoch.
+	uploadEpoch atomic.Pointer[protocol.Epoch]
 	// mirroredMetadata is nil unless the mirror is known to have the metadata file.
 	mirroredMetadata atomic.Pointer[metadataVersion]
 
@@ -198,6 +200,7 @@ func (s *Service) addMirror(state *shard) {
 		return target.RecordCheckpoint(ctx, p.head.Generation, p.checkpoint)
 	})
 	s.addSource(state, mirrorSource, func(ctx context.Context, p publication) (err error) {
+		state.enterUploadEpoch(p.head.Epoch)
 		switch {
 		case p.head.IsPinned():
 			err = target.Upload(ctx, p.checkpoint) // The generation record remains the lost cluster's.

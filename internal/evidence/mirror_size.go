@@ -3,6 +3,7 @@ package evidence
 import (
 	"context"
 
+	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
@@ -18,9 +19,18 @@ func (s *Service) ReadMirrorSize(ctx context.Context, name ct.ShardName) (size c
 }
 
 // GetMirroredSize implements machine.Environment.GetMirroredSize.
-func (s *Service) GetMirroredSize(name ct.ShardName) (_ ct.TreeSize, isKnown bool) {
-	if target := s.shards.Get(name).mirror; target != nil {
-		return target.GetMirroredSize()
+func (s *Service) GetMirroredSize(name ct.ShardName, epoch protocol.Epoch) (_ ct.TreeSize, isKnown bool) {
+	state := s.shards.Get(name)
+	if uploadEpoch := state.uploadEpoch.Load(); uploadEpoch == nil || *uploadEpoch != epoch {
+		return 0, false
 	}
-	return 0, false
+	return state.mirror.GetMirroredSize()
+}
+
+// enterUploadEpoch precedes each upload. publishShard can miss another node's term, which has changed the bucket.
+func (state *shard) enterUploadEpoch(epoch protocol.Epoch) {
+	if previous := state.uploadEpoch.Load(); previous == nil || *previous != epoch {
+		state.mirror.ForgetState()
+		state.uploadEpoch.Store(&epoch)
+	}
 }

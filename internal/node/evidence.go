@@ -32,8 +32,8 @@ func (n *node) openEvidence(c *components) (err error) {
 		GetServedHead: func(shard ct.ShardName) (protocol.Head, bool) {
 			for _, status := range c.sequencer.Status() {
 				if status.Name == shard {
-					// A later head may have a generation or a mode that a takeover discards.
-					status.Head.Generation, status.Head.Mirror = status.SignedHead.Generation, status.SignedHead.Mirror
+					// A later head may have an epoch, a generation or a mode that a takeover discards.
+					status.Head.Epoch, status.Head.Generation, status.Head.Mirror = status.SignedHead.Epoch, status.SignedHead.Generation, status.SignedHead.Mirror
 					return status.Head, status.IsServing
 				}
 			}
@@ -113,11 +113,11 @@ func (c *components) fetchEvidence(ctx context.Context, shard ct.ShardName) (mac
 	return c.evidence.FetchEvidence(ctx, shard)
 }
 
-func (c *components) getMirroredSize(shard ct.ShardName) (_ ct.TreeSize, isKnown bool) {
+func (c *components) getMirroredSize(shard ct.ShardName, epoch protocol.Epoch) (_ ct.TreeSize, isKnown bool) {
 	if c.evidence == nil {
 		return 0, false
 	}
-	return c.evidence.GetMirroredSize(shard)
+	return c.evidence.GetMirroredSize(shard, epoch)
 }
 
 func (c *components) readMirrorTail(ctx context.Context, shard ct.ShardName, state ring.State, read *protocolpb.ReadTail) (*protocolpb.Chunk, error) {

@@ -109,11 +109,11 @@ func (e environment) FetchMirrorEvidence(shard ct.ShardName, timeout time.Durati
 	})
 }
 
-func (e environment) GetMirroredSize(shard ct.ShardName) (_ ct.TreeSize, isKnown bool) {
+func (e environment) GetMirroredSize(shard ct.ShardName, epoch protocol.Epoch) (_ ct.TreeSize, isKnown bool) {
 	if e.options.GetMirroredSize == nil {
 		return 0, false
 	}
-	return e.options.GetMirroredSize(shard)
+	return e.options.GetMirroredSize(shard, epoch)
 }
 
 func (e environment) ClaimGeneration(shard ct.ShardName, generation protocol.Generation, timeout time.Duration, callback func(error)) {

@@ -53,7 +53,7 @@ type Options struct {
 	// FetchMirrorEvidence is nil without a mirror.
 	FetchMirrorEvidence func(context.Context, ct.ShardName) (machine.MirrorEvidence, error)
 	// GetMirroredSize, if not nil, implements the method of machine.Environment.
-	GetMirroredSize func(ct.ShardName) (_ ct.TreeSize, isKnown bool)
+	GetMirroredSize func(ct.ShardName, protocol.Epoch) (_ ct.TreeSize, isKnown bool)
 	// OpenRing, if not nil, returns the keys of a shard's ring, which are nil without a mirror, and their location.
 	OpenRing func(ct.ShardName) (_ ring.BlockingStore, location string)
 	// ReadMirrorTail is required with a ring.

@@ -39,8 +39,8 @@ type Environment interface {
 	// FetchMirrorEvidence reads only the mirror's generation record. It requires Options.HasMirror.
 	FetchMirrorEvidence(shard ct.ShardName, timeout time.Duration, callback func(MirrorEvidence, error))
 	// GetMirroredSize returns the size of a tree of which the bucket holds every tile and issuer. A full tile may stand
-	// for a partial one. The size is unknown until the bucket has been read after a takeover, and falls if tiles are lost.
-	GetMirroredSize(shard ct.ShardName) (_ ct.TreeSize, isKnown bool)
+	// for a partial one. The size is unknown until the bucket has been read after the first head of epoch, and falls if tiles are lost.
+	GetMirroredSize(shard ct.ShardName, epoch protocol.Epoch) (_ ct.TreeSize, isKnown bool)
 	// ReadMirrorTail answers read from the bucket, whose ring ends with state.
 	ReadMirrorTail(shard ct.ShardName, state ring.State, read *protocolpb.ReadTail, timeout time.Duration, callback func(*protocolpb.Chunk, error))
 	// OpenRing returns the keys of the shard's ring, or nil without a mirror, and the bucket's name and prefix. It sends no request.

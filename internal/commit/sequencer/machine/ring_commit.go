@@ -88,7 +88,7 @@ func (r *ringCommitter) advanceRing() {
 
 // refreshCoveredSize lets the bucket's present state replace the ring's record, also after a loss of tiles.
 func (r *ringCommitter) refreshCoveredSize() {
-	if size, isKnown := r.env.GetMirroredSize(r.signer.Name); isKnown && (r.mirroredSize == nil || size != *r.mirroredSize) {
+	if size, isKnown := r.env.GetMirroredSize(r.signer.Name, r.epoch); isKnown && (r.mirroredSize == nil || size != *r.mirroredSize) {
 		r.mirroredSize = new(size)
 		r.writer.SetCoveredSize(size)
 	}
