@@ -5,20 +5,20 @@ import (
 	"time"
 
 	"navarretrust.example/tilelog/internal/base/wait"
+	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
 // standbyPollInterval, plus the interval of an idle shard's checkpoints, is well below machine.MaxMonitoredCheckpointAge.
 const standbyPollInterval = 15 * time.Second
 
-// GetMonitoredTimestamp implements machine.Options.GetMonitoredTimestamp. Monitors cannot be reading a bucket that
-// awaits its first checkpoint, as it does for hours after an import.
-func (s *Service) GetMonitoredTimestamp(name ct.ShardName) (_ ct.Timestamp, isMonitored bool) {
+// GetMonitoredCheckpoint implements machine.Options.GetMonitoredCheckpoint.
+func (s *Service) GetMonitoredCheckpoint(name ct.ShardName) (checkpoint machine.MonitoredCheckpoint) {
 	if state := s.shards.Get(name); state != nil && state.isMonitored.Load() {
-		timestamp, isUnfilled := state.mirror.GetCheckpointTimestamp()
-		return timestamp, !isUnfilled
+		checkpoint.IsMonitored = true
+		checkpoint.Timestamp, checkpoint.IsAbsent = state.mirror.GetCheckpointTimestamp()
 	}
-	return 0, false
+	return checkpoint
 }
 
 // RefreshMonitoring calls Options.IsMonitored again for each shard, after its monitoring prefix may have changed.

@@ -20,8 +20,7 @@ func TestMergeDelayFollowsTheMonitoringPrefixOfAnAddedShard(t *testing.T) {
 	}))
 	require.NoError(t, service.AddShard(log.Signer))
 	for _, next := range []bool{false, true, true} {
-		_, isMonitored := service.GetMonitoredTimestamp(tilestest.Shard)
-		require.Equal(t, expected, isMonitored)
+		require.Equal(t, expected, service.GetMonitoredCheckpoint(tilestest.Shard).IsMonitored)
 		expected = next
 		service.RefreshMonitoring()
 	}

@@ -241,8 +241,8 @@ func (n *node) openWriteSets(c *components) error {
 			Registerer:      n.metrics,
 			Logger:          slog.Default(),
 
-			FetchMirrorEvidence:   n.newMirrorFetcher(c),
-			GetMonitoredTimestamp: c.getMonitoredTimestamp,
+			FetchMirrorEvidence:    n.newMirrorFetcher(c),
+			GetMonitoredCheckpoint: c.getMonitoredCheckpoint,
 		})
 		c.sequencer.Register(c.peerServer)
 		c.addComponent("sequencer", c.sequencer)

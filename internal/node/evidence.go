@@ -132,11 +132,11 @@ func (c *components) openRing(shard ct.ShardName) (_ ring.BlockingStore, locatio
 	return c.evidence.OpenRing(shard)
 }
 
-func (c *components) getMonitoredTimestamp(shard ct.ShardName) (_ ct.Timestamp, isMonitored bool) {
+func (c *components) getMonitoredCheckpoint(shard ct.ShardName) machine.MonitoredCheckpoint {
 	if c.evidence == nil {
-		return 0, false
+		return machine.MonitoredCheckpoint{}
 	}
-	return c.evidence.GetMonitoredTimestamp(shard)
+	return c.evidence.GetMonitoredCheckpoint(shard)
 }
 
 func (c *components) checkMirrorWrites(ctx context.Context, shard ct.ShardName) error {

@@ -49,6 +49,8 @@ type Head struct {
 	IsGenerationInterrupted bool
 	MirrorRequirement       MirrorRequirement
 	Mirror                  MirrorState
+	// MonitoredLocation is the last bucket in which a sequencer has seen a checkpoint for monitors, or zero. An earlier release drops it.
+	MonitoredLocation LocationDigest
 	// SuspendsSubmissions refuses new entries, from this head's batch on, until an operator resumes them.
 	SuspendsSubmissions bool
 	// PinnedCheckpoint, if it has a note, is the only checkpoint that the shard serves, and
@@ -100,6 +102,7 @@ func ParseHead(encoded []byte) (Head, error) {
 		Encoded:            encoded,
 
 		SuspendsSubmissions:     message.SuspendsSubmissions,
+		MonitoredLocation:       LocationDigest(message.MonitoredLocationDigest),
 		IsGenerationInterrupted: message.IsGenerationInterrupted,
 		MirrorRequirement:       MirrorRequirement{MinTimestamp: ct.Timestamp(message.MirrorMinTimestamp), StartTimestamp: ct.Timestamp(message.MirrorStartTimestamp)},
 	}, nil
@@ -119,6 +122,7 @@ func (h Head) Authenticate(signer *ct.Signer) Head {
 		AcceptedTimestamps: convertIntegers[uint64](h.AcceptedTimestamps), Settings: h.Settings.Encode(), SuspendsSubmissions: h.SuspendsSubmissions,
 		Generation: h.Generation.encode(), IsGenerationInterrupted: h.IsGenerationInterrupted, PinnedCheckpoint: pinned,
 		MirrorMinTimestamp: uint64(h.MirrorRequirement.MinTimestamp), MirrorStartTimestamp: uint64(h.MirrorRequirement.StartTimestamp), Mirror: h.Mirror.encode(),
+		MonitoredLocationDigest: uint64(h.MonitoredLocation),
 	})
 	return h
 }

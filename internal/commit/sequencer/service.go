@@ -58,8 +58,8 @@ type Options struct {
 	OpenRing func(ct.ShardName) (_ ring.BlockingStore, location string)
 	// ReadMirrorTail is required with a ring.
 	ReadMirrorTail func(context.Context, ct.ShardName, ring.State, *protocolpb.ReadTail) (*protocolpb.Chunk, error)
-	// GetMonitoredTimestamp is that of machine.Options.
-	GetMonitoredTimestamp func(ct.ShardName) (ct.Timestamp, bool)
+	// GetMonitoredCheckpoint is that of machine.Options.
+	GetMonitoredCheckpoint func(ct.ShardName) machine.MonitoredCheckpoint
 	// CheckMirror, if not nil, tests that the mirror accepts the writes of ClaimGeneration.
 	CheckMirror func(context.Context, ct.ShardName) error
 	// NotifyTakeover, if not nil, is called after each completed takeover. It must not block.
@@ -98,7 +98,7 @@ func NewService(options Options) *Service {
 	s.machine = machine.New(machine.Options{
 		Name: options.Name, Signers: options.Signers, Settings: options.Settings, EvidenceSources: options.EvidenceSources, AlignPeriod: wait.AlignPeriod,
 		HasMirror: options.FetchMirrorEvidence != nil, Limits: machine.DefaultLimits, Environment: environment{s}, Logger: options.Logger, CountTakeover: s.reportTakeover,
-		PreciseClock: time.Now, Monitor: options.Monitor, GetMonitoredTimestamp: options.GetMonitoredTimestamp,
+		PreciseClock: time.Now, Monitor: options.Monitor, GetMonitoredCheckpoint: options.GetMonitoredCheckpoint,
 	})
 	return s
 }

@@ -126,6 +126,7 @@ func (h *host) start() {
 	p.machine = machine.New(machine.Options{
 		Name: h.name, Signers: signers, Settings: h.settings, EvidenceSources: h.evidenceSources, HasMirror: w.mirror != nil && !h.lacksMirror,
 		Limits: w.limits, Environment: p, Monitor: p.monitor, Logger: logger,
+		GetMonitoredCheckpoint: func(ct.ShardName) machine.MonitoredCheckpoint { return w.monitoredCheckpoint },
 		CountTakeover: func(_ ct.ShardName, cause machine.Cause) {
 			w.takeoverTimes[cause] = append(w.takeoverTimes[cause], w.elapsed)
 		},

@@ -38,6 +38,9 @@ type event struct {
 
 // world is one simulated cluster.
 type world struct {
+	// monitoredCheckpoint is what every process knows of the checkpoint in the bucket.
+	monitoredCheckpoint machine.MonitoredCheckpoint
+
 	// drawsCallers makes half of the submissions come from a random node, which may complete the publication.
 	drawsCallers bool
 

@@ -231,9 +231,10 @@ type Head struct {
 	// Absent for an asynchronous head. Its presence needs envelope version 2.
 	Mirror *MirrorState `protobuf:"bytes,50,opt,name=mirror,proto3" json:"mirror,omitempty"`
 	// It needs envelope version 2 too.
-	SuspendsSubmissions bool `protobuf:"varint,60,opt,name=suspends_submissions,json=suspendsSubmissions,proto3" json:"suspends_submissions,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	SuspendsSubmissions     bool   `protobuf:"varint,60,opt,name=suspends_submissions,json=suspendsSubmissions,proto3" json:"suspends_submissions,omitempty"`
+	MonitoredLocationDigest uint64 `protobuf:"fixed64,61,opt,name=monitored_location_digest,json=monitoredLocationDigest,proto3" json:"monitored_location_digest,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Head) Reset() {
@@ -411,6 +412,13 @@ func (x *Head) GetSuspendsSubmissions() bool {
 		return x.SuspendsSubmissions
 	}
 	return false
+}
+
+func (x *Head) GetMonitoredLocationDigest() uint64 {
+	if x != nil {
+		return x.MonitoredLocationDigest
+	}
+	return 0
 }
 
 type MirrorState struct {
@@ -2358,7 +2366,7 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"Generation\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12)\n" +
-	"\x10parent_timestamp\x18\x03 \x01(\x04R\x0fparentTimestamp\"\xb3\a\n" +
+	"\x10parent_timestamp\x18\x03 \x01(\x04R\x0fparentTimestamp\"\xef\a\n" +
 	"\x04Head\x120\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x1a.tilelog.protocol.v1.EpochR\x05epoch\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x12\n" +
@@ -2383,7 +2391,8 @@ const file_internal_commit_protocol_protocolpb_protocol_proto_rawDesc = "" +
 	"\x0fjoining_members\x18\f \x03(\tR\x0ejoiningMembers\x129\n" +
 	"\bsettings\x18\x0f \x01(\v2\x1d.tilelog.protocol.v1.SettingsR\bsettings\x128\n" +
 	"\x06mirror\x182 \x01(\v2 .tilelog.protocol.v1.MirrorStateR\x06mirror\x121\n" +
-	"\x14suspends_submissions\x18< \x01(\bR\x13suspendsSubmissions\"\xa9\x01\n" +
+	"\x14suspends_submissions\x18< \x01(\bR\x13suspendsSubmissions\x12:\n" +
+	"\x19monitored_location_digest\x18= \x01(\x06R\x17monitoredLocationDigest\"\xa9\x01\n" +
 	"\vMirrorState\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\rR\x04mode\x12\x17\n" +
 	"\aring_id\x18\x02 \x01(\x06R\x06ringId\x12\x1b\n" +

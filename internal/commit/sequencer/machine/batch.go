@@ -219,6 +219,7 @@ func (c *committer) advanceHead(timestamp ct.Timestamp, checksum protocol.Checks
 		JoiningMembers:     c.listJoiningMembers(membership),
 
 		SuspendsSubmissions:     c.head.SuspendsSubmissions,
+		MonitoredLocation:       c.selectMonitoredLocation(),
 		IsGenerationInterrupted: c.claim.current != c.claim.proposed,
 		MirrorRequirement:       c.head.MirrorRequirement.Advance(timestamp, c.record.Head.Timestamp, c.machine.HasMirror),
 	}.Authenticate(c.signer)

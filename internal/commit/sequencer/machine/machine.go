@@ -82,8 +82,8 @@ type Options struct {
 	AlignPeriod func(time.Duration) time.Duration
 	// PreciseClock is like Environment.Now, but advances during an event. It only serves measurements, and may be nil.
 	PreciseClock func() time.Time
-	// GetMonitoredTimestamp returns that of the bucket's checkpoint, or 0 if it is unknown, and whether monitors read it. It may be nil.
-	GetMonitoredTimestamp func(ct.ShardName) (_ ct.Timestamp, isMonitored bool)
+	// GetMonitoredCheckpoint may be nil.
+	GetMonitoredCheckpoint func(ct.ShardName) MonitoredCheckpoint
 	// CountTakeover is called after each completed takeover. It may be nil.
 	CountTakeover func(ct.ShardName, Cause)
 }
