@@ -28,7 +28,7 @@ A **fault** affects at most f hosts. A **cold start** follows a stop of all node
 | 12, 21 | API | A running node that clients can reach answers the second checker's submissions and checkpoint reads within 2 s. Nodes are exempt in a window in which they are stopped, paused or cut off from the clients. |
 | 22 | [Safety](../docs/safety.md#why-it-holds) | After a power cut with one node absent, writes resume within 30 s of its return, or of `recover`. It can then return with a stale disk. |
 | 23 | Runbook | A destroyed machine counts as a fault. Its replacement is `ready`, and `node add` succeeds, within 90 s of its start. |
-| 24 | [Upgrade](../docs/installation.md#upgrade-from-the-first-release) | Stopping all nodes of 7b3c1ef under load and starting the new release on their data interrupts writes for under 30 s. Criterion 1 covers the old receipts. |
+| 24 | [Upgrade](../CHANGELOG.md#from-the-first-release-7b3c1ef) | Stopping all nodes of 7b3c1ef under load and starting the new release on their data interrupts writes for under 30 s. Criterion 1 covers the old receipts. |
 | 25 | Outside evidence, [Deployment](../docs/deployment.md#add-the-load-balancer) | An outage of the mirror and the witness, and the loss of one of two load balancers, meet criteria 3 and 11 as a single fault. |
 | 26 | Safety, API | In a degradation, no clock-free gap exceeds 5 s, after which `/health` fails. From 10 s after its end, no second loses over 1% of the submissions through HAProxy. |
 | 27 | Target | With one slow disk, slow disks everywhere, packet loss, sites 70 ms apart, or large certificates and many issuers, receipts reach 95% of the offered rate from the sixth second on. A shortage of CPU or bandwidth has no required rate. |
