@@ -135,6 +135,37 @@ func TestNewCredentialsEndAnOutageWithoutARestart(t *testing.T) {
 	})
 }
 
+func TestApplyRefusesCredentialsThatTheBucketRejects(t *testing.T) {
+	s := newSite(t)
+	errorCodes := map[string]string{"unknown": "InvalidAccessKeyId", "mistyped": "SignatureDoesNotMatch", "restricted": "AccessDenied"}
+	bucket := new(s3.MemoryServer)
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		_, credential, _ := strings.Cut(request.Header.Get("Authorization"), "Credential=")
+		accessKey, _, _ := strings.Cut(credential, "/")
+		if code, isRefused := errorCodes[accessKey]; isRefused {
+			response.WriteHeader(http.StatusForbidden)
+			fmt.Fprintf(response, "<Error><Code>%s</Code><Message>%[1]s</Message></Error>", code)
+		} else {
+			bucket.ServeHTTP(response, request)
+		}
+	}))
+	t.Cleanup(server.Close)
+	s.replaceLine("  none", formatMirrorLine(server.URL))
+	s.deployCluster()
+	writeCredentials := func(accessKey string) {
+		s.writeFile("s3-credentials", fmt.Sprintf("[default]\naws_access_key_id = %s\naws_secret_access_key = secret\n", accessKey))
+	}
+	for _, accessKey := range []string{"unknown", "mistyped"} {
+		writeCredentials(accessKey)
+		s.requireApplyRefusal("", "the S3 service rejects the credentials")
+	}
+	writeCredentials("restricted")
+	require.Contains(t, s.runScript(applyCommand+" --dry-run"), "cannot verify the new credentials_file")
+	writeCredentials("valid")
+	require.NotContains(t, s.runScript(applyCommand), "cannot verify")
+	require.Positive(t, s.submitChains("2027h1", "n1").Receipts)
+}
+
 func TestBucketAndOneHostAreLostInAPowerCut(t *testing.T) {
 	s := newSite(t)
 	lost, proxy := s.startBucket()

@@ -118,7 +118,7 @@ func (r *rollout) prepareActions(ctx context.Context, plan bundle.Plan) (hasActi
 	modes, modesErr := r.readMirrorModes(ctx)
 	replaced, err := r.checkRevisions()
 	if err := errors.Join(err, r.checkShards(ctx), r.checkShardSettings(ctx), r.checkNodes(ctx), r.checkSkippedNodes(), r.checkMirrorChange(),
-		r.checkSynchronousMirror(modes, modesErr), ctx.Err()); err != nil {
+		r.checkSynchronousMirror(modes, modesErr), r.checkMirrorCredentials(ctx), ctx.Err()); err != nil {
 		return false, err
 	}
 	if len(replaced) == 0 {
