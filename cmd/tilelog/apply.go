@@ -44,7 +44,7 @@ It stops at the first failure, and can be repeated.`,
 	flags.BoolVar(&isConfirmed, "yes", false, "do not ask for confirmation")
 	flags.StringSliceVar(&options.SkippedNodes, "skip", nil, "leave out the host of this `node`")
 	flags.Uint64Var((*uint64)(&options.ReplacedRevision), "replace-revision", 0, "overwrite the revision with this `number`, which is not in this directory's history")
-	flags.BoolVar(&options.AllowsOutage, "allow-outage", false, "restart nodes while others are down, and do not wait until they serve")
+	flags.BoolVar(&options.AllowsOutage, "allow-outage", false, "permit changes that can stop the log, such as a restart while other nodes are down or a start on empty directories; do not wait until nodes serve")
 	flags.DurationVar(&options.StartTimeout, "start-timeout", time.Minute, "fail if a started node does not answer within this `duration`")
 	command.MarkFlagsMutuallyExclusive("dry-run", "rotate-ca")
 	command.MarkFlagsMutuallyExclusive("dry-run", "rotate-certificates")

@@ -16,9 +16,8 @@ func newInitCommand() *cobra.Command {
 		Short: "Write the cluster CA, the log keys and one bundle per node",
 		Long: `Write the cluster CA, the log keys, an operator directory and one bundle per node,
 beside CLUSTER_FILE, with the HAProxy configuration or the Kubernetes manifests.
-Run it again after each change to the file: it keeps existing
-keys, and renews certificates that expire within a year. "tilelog apply" also
-installs the bundles.`,
+Run it again after each change to the file: it keeps existing keys, and renews
+certificates that expire within a year. "tilelog apply" also installs the bundles.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			options.ClusterFile, options.Output = arguments[0], command.OutOrStdout()

@@ -42,7 +42,23 @@ func newRootCommand() *cobra.Command {
 		newGetEntryCommand(),
 		newMonitorCommand(),
 	)
+	addUsageToArgumentErrors(root)
 	return root
+}
+
+// addUsageToArgumentErrors makes command and its subcommands name the arguments that they expect.
+func addUsageToArgumentErrors(command *cobra.Command) {
+	if checkArguments := command.Args; checkArguments != nil {
+		command.Args = func(command *cobra.Command, arguments []string) error {
+			if err := checkArguments(command, arguments); err != nil {
+				return fmt.Errorf("%w\nUsage: %s", err, command.UseLine())
+			}
+			return nil
+		}
+	}
+	for _, subcommand := range command.Commands() {
+		addUsageToArgumentErrors(subcommand)
+	}
 }
 
 func main() {

@@ -17,8 +17,8 @@ func newNodeCommand() *cobra.Command {
 			Use:   "add NAME",
 			Short: "Put a new or drained node into service",
 			Long: `Put a new or drained node into service. List a new node in the cluster file, and
-run "tilelog apply". This command waits until the
-node has joined, checks its configuration, and waits for full redundancy.`,
+run "tilelog apply". This command waits until the node has joined, checks its
+configuration, and waits for full redundancy.`,
 		}),
 		newNodeProcedure((*operator.Connection).DrainNode, "is drained and can be stopped", &cobra.Command{
 			Use:   "drain NAME",

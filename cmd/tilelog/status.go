@@ -19,8 +19,9 @@ func newStatusCommand() *cobra.Command {
 		Short: "Show the nodes, the shards and every problem",
 		Long: `Show the cause, the effect and the next step of every problem, then the nodes and
 the shards. The exit status is 1 if there is a problem, other than an advisory one:
-refused or rejected requests, missing health checks, past restarts, or a failed
-update of the roots.`,
+refused or rejected requests, missing health checks, past restarts, a configuration or
+roots that a node has not loaded, a suspended shard, or a mirror that is not yet
+synchronous or complete.`,
 		Args: cobra.NoArgs,
 	}
 	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")

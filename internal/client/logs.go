@@ -87,6 +87,9 @@ func ReadCatalog(ctx context.Context, location, nodeURL string) (catalog Catalog
 	} else {
 		content, err = config.ReadTextFile(location)
 	}
+	if status, isStatus := errors.AsType[*httpclient.StatusError](err); isStatus && status.Code == http.StatusNotFound && location == joinURL(nodeURL, metadata.OperatorListPath) {
+		return catalog, fmt.Errorf("%w; --url must name a tilelog node or load balancer, without a shard name", err)
+	}
 	if err != nil {
 		return catalog, err
 	}

@@ -26,6 +26,9 @@ func DecodeFile[T any](path string, destination *T) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	if len(bytes.TrimSpace(content)) == 0 {
+		return nil, fmt.Errorf("%s: the file is empty", path)
+	}
 	// The version is checked first, because a newer format may have unknown fields.
 	var header struct {
 		Version int `json:"version"`

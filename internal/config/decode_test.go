@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/unicode"
 )
 
 // loadWithLines replaces line 4 of the example, its zone.
@@ -66,6 +67,33 @@ func TestAmbiguousTextIsRefused(t *testing.T) {
 	} {
 		_, err := loadWithLines(t, lines)
 		require.ErrorContains(t, err, expected, lines)
+	}
+}
+
+func TestCommonMistakesAreExplained(t *testing.T) {
+	for lines, expected := range map[string]string{
+		"public_tls:\n\tkey_file: a":      "config.yaml:5: the line is indented with a tab",
+		"zone:a":                          "with a space after the colon",
+		"blocked_keys_files: blocked.pem": "config.yaml:4: blocked_keys_files: must be a list",
+		"nodes: []":                       "this command needs a node's config.yaml",
+	} {
+		_, err := loadWithLines(t, lines)
+		require.ErrorContains(t, err, expected, lines)
+	}
+	_, err := loadText(t, t.TempDir(), "\r\n")
+	require.ErrorContains(t, err, "config.yaml: the file is empty")
+}
+
+func TestUTF16FileIsDecoded(t *testing.T) {
+	directory, text := t.TempDir(), strings.Replace(readExample(t), "zone: a\n", "zone: Zürich\n", 1)
+	expected, err := loadText(t, directory, text)
+	require.NoError(t, err)
+	for _, byteOrder := range []unicode.Endianness{unicode.LittleEndian, unicode.BigEndian} {
+		encoded, err := unicode.UTF16(byteOrder, unicode.UseBOM).NewEncoder().String(strings.ReplaceAll(text, "\n", "\r\n"))
+		require.NoError(t, err)
+		node, err := loadText(t, directory, encoded)
+		require.NoError(t, err)
+		require.Equal(t, expected, node)
 	}
 }
 

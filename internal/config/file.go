@@ -7,6 +7,9 @@ import (
 	"path/filepath"
 	"regexp"
 
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
 	"navarretrust.example/tilelog/internal/base/durable"
 )
 
@@ -65,14 +68,15 @@ var (
 	trailingSpacePattern = regexp.MustCompile(`(?m)[ \t]+$`)
 )
 
-// ReadTextFile reads a file without its byte order mark, and with LF as the line end.
+// ReadTextFile reads a file as UTF-8, or in the encoding of its byte order mark, with LF as the line end.
 func ReadTextFile(path string) ([]byte, error) {
 	content, err := os.ReadFile(path)
 	return normalizeText(content), err
 }
 
 func normalizeText(content []byte) []byte {
-	return lineEndPattern.ReplaceAll(bytes.TrimPrefix(content, []byte("\ufeff")), []byte("\n"))
+	text, _, _ := transform.Bytes(unicode.BOMOverride(transform.Nop), content) // The decoders replace invalid input, and do not fail.
+	return lineEndPattern.ReplaceAll(text, []byte("\n"))
 }
 
 // ReadCheckpointFile reads a signed note, and undoes the changes to white space that

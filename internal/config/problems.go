@@ -62,6 +62,15 @@ var kindNames = map[reflect.Kind]string{
 	reflect.Bool: "true or false", reflect.Int: "an integer", reflect.String: "a string",
 }
 
+// decodeExplanations replaces the YAML library's messages for common mistakes.
+var decodeExplanations = map[string]string{
+	"found character '\t' that cannot start any token": "the line is indented with a tab, but YAML permits only spaces",
+	"non-map value is specified":                       `expected "field: value", with a space after the colon`,
+	"string was used where sequence is expected":       "must be a list, such as [a] or [a, b]",
+	`unknown field "nodes"`:                            `unknown field "nodes"; this command needs a node's config.yaml, which "tilelog init" writes from the cluster file`,
+	`unknown field "advertise"`:                        `unknown field "advertise"; only a node's config.yaml has it, and not the cluster file`,
+}
+
 // formatDecodeError gives an error of the YAML library the format of Locate. It has no
 // source excerpt, because path may be a key file given by mistake.
 func formatDecodeError(path string, content []byte, err error) string {
@@ -73,6 +82,7 @@ func formatDecodeError(path string, content []byte, err error) string {
 	if mismatch, isMismatch := errors.AsType[*yaml.TypeError](err); isMismatch {
 		message = "must be " + cmp.Or(kindNames[mismatch.DstType.Kind()], "of another type")
 	}
+	message = cmp.Or(decodeExplanations[message], message)
 	finder := fieldFinder{position: *located.GetToken().Position}
 	if file, err := parser.ParseBytes(content, 0); err == nil && len(file.Docs) > 0 {
 		ast.Walk(&finder, file.Docs[0].Body)

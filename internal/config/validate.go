@@ -173,7 +173,7 @@ func (n *Node) validateShards(p *Problems) {
 		p.Require((shard.PrivateKeyFile != "") == n.HoldsLogKeys(), field+".private_key_file",
 			"is required by the submit and sequencer roles, and forbidden without them")
 		p.Require(!shard.FreezeAt.Equal(invalidTime), field+".freeze_at", "must be a time such as 2027-07-01T00:00:00Z")
-		p.Require(!shard.NotAfterStart.IsZero(), field+".not_after_start", "is required, together with not_after_limit")
+		p.Require(!shard.NotAfterStart.IsZero(), field+".not_after_start", "is required, together with not_after_limit; in a cluster file, only a name such as 2027h1 or 2027h2 implies both")
 		p.Require(shard.NotAfterStart.IsZero() || shard.NotAfterStart.After(invalidTime), field+".not_after_start", "must be a time such as 2027-01-01T00:00:00Z")
 		p.Require(shard.NotAfterLimit.After(invalidTime) && shard.NotAfterLimit.After(shard.NotAfterStart), field+".not_after_limit", "must be a time such as 2027-07-01T00:00:00Z, later than not_after_start")
 		for _, earlier := range n.Shards[:i] {

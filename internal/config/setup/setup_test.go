@@ -72,7 +72,7 @@ func TestMistakesNameLineAndField(t *testing.T) {
 		{"outside_evidence: none", "", "outside_evidence: is required"},
 		{"outside_evidence: none", "outside_evidence: none\nrots: 1", `cluster.yaml:6: rots: unknown field "rots"`},
 		{"none", "none\ntrusted_proxies:\n  - 192.0.2.9\n  - lb.example.com", "cluster.yaml:8: trusted_proxies[1]: must be an IP address"},
-		{"none", "none\ntrusted_proxies: 192.0.2.9", "cluster.yaml:6: trusted_proxies: string was used where sequence is expected"},
+		{"none", "none\ntrusted_proxies: 192.0.2.9", "cluster.yaml:6: trusted_proxies: must be a list"},
 		{"none", "none\nclient_limits: {exempt: ['192.0.2.8, 192.0.2.9']}", "cluster.yaml:6: client_limits.exempt[0]: must be an IP address"},
 		{"none", "none\nblocked_keys_files:\n  - # old.pem", "blocked_keys_files[0]: is required"},
 		{"[tls/cluster-ca.pem]", "[tls/cluster-ca.pem, '']", "cluster.yaml:3: roots_files[1]: is required"},
