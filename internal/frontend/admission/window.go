@@ -25,6 +25,8 @@ type Commit struct {
 	Latency, QueueDelay time.Duration
 	// IsRefused means that the sequencer's queue was full.
 	IsRefused bool
+	// HasFailed means that no sequencer answered in time.
+	HasFailed bool
 }
 
 // window limits a node's entries in flight, but only while the commit path reports a backlog. Distance, slow
@@ -35,6 +37,7 @@ type window struct {
 	size            float64
 	limitEndTime    time.Time
 	expectedLatency time.Duration
+	outage          outageTracker
 }
 
 func (w *window) countFreeCredits(now time.Time) int {
@@ -53,7 +56,16 @@ func (w *window) acquireCredits(now time.Time, count int) {
 
 // recordCommit requires that the commit's entries are still in flight. Over one round trip it scales the size
 // to what would have met the target, by Little's law, and adds its square root, so that all nodes converge to one size.
+// The timeouts of an outage set a limit too, but its end removes that limit, and the calls that waited for it measure no queue.
 func (w *window) recordCommit(now time.Time, commit Commit) {
+	// An overload can look like an outage, but not twice in a row.
+	isLimitRecent := now.Sub(w.limitEndTime) < commit.Latency+limitLifetime
+	if hasEnded := w.outage.recordCommit(now, commit, !isLimitRecent); hasEnded {
+		w.limitEndTime = now
+	}
+	if w.outage.hasDelayed(now, commit) {
+		return
+	}
 	latency := max(commit.Latency, time.Millisecond)
 	if latency >= HoldTimeout {
 		latency *= 2 // The call timed out, so its latency is a lower bound.

@@ -117,7 +117,7 @@ func groupForForwarding(jobs []*job) (groups []forwardGroup) {
 func (p *pipeline) forwardJobs(group forwardGroup) {
 	startTime := time.Now()
 	results, err := p.submitGroup(group)
-	commit := admission.Commit{EntryCount: len(group.jobs), Latency: time.Since(startTime)}
+	commit := admission.Commit{EntryCount: len(group.jobs), Latency: time.Since(startTime), HasFailed: err != nil}
 	if err == nil {
 		commit.QueueDelay = results[0].QueueDelay
 		commit.IsRefused = slices.ContainsFunc(results, func(result sequencer.Result) bool { return result.Outcome == sequencer.Overloaded })

@@ -327,8 +327,10 @@ func (m *loadModel) startCall(attempts []*modelAttempt) modelCall {
 func (m *loadModel) finishCalls(node *modelNode) {
 	for ; len(node.calls) > 0 && node.calls[0].endTime <= m.elapsed; node.calls = node.calls[1:] {
 		call := node.calls[0]
+		call.commit.Latency += m.elapsed - call.endTime // The node has been paused.
+		call.commit.HasFailed = call.commit.Latency >= admission.HoldTimeout
 		node.controller.FinishCommit(call.commit)
-		if call.commit.Latency < admission.HoldTimeout {
+		if !call.commit.HasFailed {
 			node.committed = append(node.committed, call.attempts...)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"navarretrust.example/tilelog/internal/frontend/admission"
@@ -61,6 +62,23 @@ func TestServiceIsNormalSoonAfterAStall(t *testing.T) {
 		t.Logf("%s: %+v", name, result.summarize(newInterval(0, 15)))
 		require.LessOrEqual(t, result.summarize(newInterval(0, 15)).lostSeconds, 6.0, name)
 		require.Less(t, result.summarize(newInterval(12, 15)).p99, normalP99, name)
+	}
+}
+
+func TestOutageCostsNothingAfterItsEnd(t *testing.T) {
+	for _, test := range []struct {
+		endSecond float64
+		isPause   bool
+	}{{5.5, false}, {7, false}, {5.5, true}, {9, true}} {
+		scenario := newWorstDay(15)
+		scenario.path.latency = 350 * time.Millisecond
+		scenario.path.outage = newInterval(4, test.endSecond)
+		scenario.isPaused = func(_ int, elapsed time.Duration) bool { return test.isPause && scenario.path.outage.contains(elapsed) }
+		// A load balancer sends nothing to nodes whose health checks fail.
+		scenario.streams = append(newIssuanceStreams(newInterval(0, 4.6), worstDayRate), newIssuanceStreams(newInterval(test.endSecond+0.2, 15), worstDayRate)...)
+		lostSeconds := runLoadModel(t, scenario).summarize(newInterval(test.endSecond+0.2, 15)).lostSeconds
+		t.Logf("%+v: %.2f s lost", test, lostSeconds)
+		assert.Less(t, lostSeconds, 0.01, "%+v", test)
 	}
 }
 
