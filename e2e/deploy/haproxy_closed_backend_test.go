@@ -7,8 +7,10 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"net/netip"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -59,4 +61,28 @@ func TestHAProxyAnswersLargeSubmissionToAStoppingNode(t *testing.T) {
 	}
 	require.Greater(t, time.Since(startTime), healthCheckDuration, "the node closed a connection before its proxy could notice the stop")
 	require.NoError(t, errors.Join(submitThroughProxy(), stopping.Wait()))
+}
+
+func TestHAProxyRemovesACrashedNodeBeforeItsNextCheck(t *testing.T) {
+	t.Parallel()
+	var isChecked atomic.Bool
+	crashing := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/health" && request.URL.RawQuery == "writes" {
+			isChecked.Store(true)
+		}
+	}))
+	defer crashing.Close()
+	surviving := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	defer surviving.Close()
+	url := startHAProxyBefore(t, strings.NewReplacer(
+		"\nglobal\n", "\nglobal\n    max-spread-checks 1ms\n", "inter 200ms", "inter 1h",
+		"    option httpchk GET /health\n    timeout check 350ms", "    option httpchk GET /health?writes",
+		"    use_backend writes", `    http-request return status 200 content-type text/plain lf-string "%[nbsrv(writes)]" if { path /count }`+"\n    use_backend writes",
+	), &harness.Node{Name: "crashing", URL: crashing.URL}, &harness.Node{Name: "surviving", URL: surviving.URL})
+	require.Eventually(t, isChecked.Load, harness.RecoveryTimeout, time.Millisecond)
+	crashing.Close()
+	for range 100 {
+		require.Empty(t, fetchText(t, http.MethodPost, url+"/shard/ct/v1/add-chain", "{}"))
+	}
+	require.Equal(t, "1", fetchText(t, http.MethodGet, url+"/count", ""))
 }

@@ -17,7 +17,7 @@ import (
 const smallFlowCount = 16
 
 // deterministicEdits make the counts independent of the machine's speed and of concurrent threads.
-var deterministicEdits = []string{"(10s)", "(1h)", "(2s)", "(1h)", "(250ms)", "(1h)", "expire 10s", "expire 1h", "900ms", "1m", "\nglobal\n", "\nglobal\n    nbthread 1\n"}
+var deterministicEdits = []string{"(10s)", "(1h)", "(2s)", "(1h)", "(500ms)", "(1h)", "expire 10s", "expire 1h", "900ms", "1m", "\nglobal\n", "\nglobal\n    nbthread 1\n"}
 
 const burstSize = 40
 
@@ -66,7 +66,7 @@ func TestHAProxyLimitsPendingSubmissions(t *testing.T) {
 		"in a burst after a pause": {[]string{"gt 500", "gt 0"}, 0, 0, burstSize},
 		"in an outage":             {[]string{"gt 500", "gt 0"}, 1, 0, smallFlowCount},
 		"after an outage":          {[]string{"gt 500", "gt 0"}, 1, 14, 28},
-		"in a takeover":            {[]string{"gt 500", "gt 0", "(250ms)", "(1ms)"}, 1, 31, 30},
+		"in a takeover":            {[]string{"gt 500", "gt 0", "(500ms)", "(1ms)"}, 1, 31, 30},
 		"at the total limit":       {[]string{"gt 43000", "gt 0"}, 0, 30, smallFlowCount},
 	} {
 		t.Run(name, func(t *testing.T) {

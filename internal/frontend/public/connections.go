@@ -8,6 +8,7 @@ import (
 
 	"navarretrust.example/tilelog/internal/frontend/admission"
 	"navarretrust.example/tilelog/internal/frontend/refusal"
+	"navarretrust.example/tilelog/internal/frontend/submit"
 )
 
 const (
@@ -20,8 +21,9 @@ const (
 	// The shares of reads refer to the connections that fill MaxMemoryBytes with the buffers of downloads, or of HTTP/2.
 	plainReadCapacity, tlsReadCapacity = MaxMemoryBytes / (connectionBytes + downloadBytes), MaxMemoryBytes / (connectionBytes + http2Bytes)
 	downloadBytes, http2Bytes          = 48 << 10, 112 << 10
-	// maxStreams is the number of submissions that can be in flight.
-	maxStreams = 8192
+	// maxStreams exceeds the submissions that can be in flight, because a full pool closes a connection with all its
+	// streams, whereas the handler answers the excess with 503. The shares of reads refer to streamReadCapacity.
+	maxStreams, streamReadCapacity = submit.MaxRequestCount + submit.MaxRequestCount/8, 8192
 	// stallTimeout outlasts four consecutive TCP retransmission timeouts.
 	stallTimeout = 5 * time.Second
 
@@ -104,7 +106,7 @@ func newLimiter(drops *dropReporter, connectionLimit, streamLimit int) *limiter 
 	return &limiter{
 		drops:       drops,
 		connections: pool{limit: connectionLimit, readCapacity: plainReadCapacity, peerReadCounts: map[admission.Client]int{}},
-		streams:     pool{limit: streamLimit, readCapacity: streamLimit, peerReadCounts: map[admission.Client]int{}},
+		streams:     pool{limit: streamLimit, readCapacity: streamReadCapacity, peerReadCounts: map[admission.Client]int{}},
 	}
 }
 

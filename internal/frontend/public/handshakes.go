@@ -45,6 +45,8 @@ func (s *Server) serveTLS(client *socket) {
 	client.handshake.endStep()
 	client.handshake = nil
 	switch {
+	case errors.Is(err, errPlainHealthCheck):
+		s.serveConnection(client, s.servePlainHealthCheck)
 	case err != nil:
 		s.serveConnection(client, func(net.Conn) { explainHandshakeError(err) })
 	case connection.ConnectionState().NegotiatedProtocol == "h2":

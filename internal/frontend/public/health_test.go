@@ -1,10 +1,15 @@
 package public
 
 import (
+	"bufio"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"io"
 	"net"
+	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -79,6 +84,41 @@ func TestOnlyHealthChecksProbeTheSequencer(t *testing.T) {
 	if callCount := f.submitCalls.Load(); callCount != 1 {
 		t.Errorf("one health check caused %d sequencer calls, expected 1", callCount)
 	}
+}
+
+func TestTLSPortServesOnlyOneHealthCheckWithoutTLS(t *testing.T) {
+	f, handlers := newStartingFixture(t, tlsHTTP1, nil)
+	sendPlain := func(paths ...string) string {
+		connection := testutil.Must(new(net.Dialer).DialContext(t.Context(), "tcp", f.address))
+		defer connection.Close()
+		var requests string
+		for _, path := range paths {
+			requests += "GET " + path + " HTTP/1.1\r\nHost: log\r\n\r\n"
+		}
+		testutil.Must(io.WriteString(connection, requests))
+		return string(testutil.Must(io.ReadAll(connection)))
+	}
+	require.Contains(t, sendPlain("/health"), "503 Service Unavailable", "the node is starting")
+	f.server.SetHandlers(handlers)
+	responses := sendPlain("/health", "/health/read")
+	require.Contains(t, responses, "200 OK")
+	require.Equal(t, 1, strings.Count(responses, "HTTP/1.1 "))
+	require.Contains(t, sendPlain("/health/read"), "this port requires HTTPS")
+}
+
+func TestPlainHealthCheckFailsWithAnExpiredCertificate(t *testing.T) {
+	expired := &tls.Certificate{Leaf: &x509.Certificate{NotAfter: time.Now().Add(-time.Second)}}
+	server := &Server{TLSConfig: &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return expired, nil }}}
+	client, connection := net.Pipe()
+	go func() {
+		defer connection.Close()
+		server.servePlainHealthCheck(connection)
+	}()
+	response, err := http.ReadResponse(bufio.NewReader(client), nil)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
+	require.Contains(t, string(testutil.Must(io.ReadAll(response.Body))), "certificate has expired")
 }
 
 func TestWeightIsServedAsHeaderAndToAgentCheck(t *testing.T) {

@@ -110,7 +110,7 @@ func (c *http1Connection) serveRequest() bool {
 	if !c.handleRequest(response, request) {
 		return false
 	}
-	isClosing := request.Close || request.body.err != nil && !request.body.isComplete() || c.server.shutdownContext.Err() != nil
+	isClosing := request.Close || c.client.isSingleRequest || request.body.err != nil && !request.body.isComplete() || c.server.shutdownContext.Err() != nil
 	isOpen := response.send(isClosing)
 	if isOpen && !request.body.isComplete() {
 		_ = c.SetReadDeadline(time.Now().Add(submit.BodyTimeout)) // If it fails, so does the read.

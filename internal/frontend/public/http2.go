@@ -26,10 +26,13 @@ const (
 	streamWindowBytes = 64 << 10
 )
 
+// maxConnectionStreams lets a load balancer's open connections hold the submissions of a takeover.
+const maxConnectionStreams = 1024
+
 const (
 	// From throttlingStreamCount reads on a node, a connection with several reads in progress
 	// waits framePause for each of them before it reads again.
-	throttlingStreamCount = maxStreams / 4
+	throttlingStreamCount = streamReadCapacity / 4
 	framePause            = 50 * time.Millisecond
 	maxFramePause         = time.Second
 	// smallWriteBytes exceeds the frames of one receipt.
@@ -87,8 +90,11 @@ func (s *Server) newHTTP2Server(logger *log.Logger) *http.Server {
 		WriteTimeout:   writeTimeout,
 		IdleTimeout:    idleTimeout,
 		MaxHeaderBytes: 2 * maxHeaderBytes, // Above this, net/http sends its own refusal.
-		HTTP2:          &http.HTTP2Config{WriteByteTimeout: writeTimeout, MaxReadFrameSize: maxFrameBytes, MaxReceiveBufferPerStream: streamWindowBytes},
-		ErrorLog:       logger,
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: maxConnectionStreams, WriteByteTimeout: writeTimeout,
+			MaxReadFrameSize: maxFrameBytes, MaxReceiveBufferPerStream: streamWindowBytes,
+		},
+		ErrorLog: logger,
 	}
 }
 

@@ -26,7 +26,7 @@ func (s *socket) readInput(buffer []byte) (int, error) {
 		}
 	}
 	if s.getAgentWeight != nil {
-		if err := s.answerAgentCheck(); err != nil {
+		if err := s.detectCheck(); err != nil {
 			return 0, err
 		}
 	}

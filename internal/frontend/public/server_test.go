@@ -161,7 +161,7 @@ func TestHTTP1HandlerReceivesForwardedHops(t *testing.T) {
 func TestPlainRequestToTLSPortIsExplained(t *testing.T) {
 	f := newProtocolFixture(t, tlsHTTP1, nil)
 	f.url = "http://" + f.address
-	actual := f.sendRequest("GET", "/health", "")
+	actual := f.sendRequest("GET", "/2027h1/checkpoint", "")
 	require.Equal(t, http.StatusBadRequest, actual.StatusCode)
 	require.Contains(t, actual.body, "HTTPS")
 }

@@ -40,6 +40,8 @@ type socket struct {
 	// getAgentWeight is set until the connection's first bytes have been read.
 	getAgentWeight func() int
 	isEncrypted    bool
+	// isSingleRequest closes the connection after its first response.
+	isSingleRequest bool
 	// handshake is set until the TLS handshake has ended.
 	handshake *handshake
 	// unansweredBytes have been read since the last write.

@@ -25,8 +25,12 @@ const (
 	memoryBytes     = 384 << 20
 )
 
-// MaxMemoryBytes is the budget of pending submissions.
-const MaxMemoryBytes = memoryBytes
+const (
+	// MaxMemoryBytes is the budget of pending submissions.
+	MaxMemoryBytes = memoryBytes
+	// MaxRequestCount typical submissions fill that budget.
+	MaxRequestCount = memoryBytes / requestBytes
+)
 
 var (
 	maxQueueDelays = [...]time.Duration{
