@@ -23,6 +23,8 @@ import (
 const (
 	// maxRelayCount bounds a node's connections in a large cluster.
 	maxRelayCount = 8
+	// askedRelayCount relays are asked before the members, so that one slow relay adds no compression to the commit path.
+	askedRelayCount = 2
 	// maxRelayDistance excludes clusters whose round trip exceeds the time to compress a tile by much. A monitor
 	// reads one tile after another, so it would fall behind.
 	maxRelayDistance = 5 * time.Millisecond
@@ -68,56 +70,68 @@ func ListUploaders(nodes []topology.Node, logID ct.LogID, head protocol.Head) []
 	return append(others, members...)
 }
 
-// selectRelay returns "" if tile should be read from the members. next is the relay's following tile.
-func (c *Client) selectRelay(s *shard, tile ct.Tile) (relay topology.NodeName, next ct.Tile) {
+// selectRelays returns the relays to ask for tile, in order, and the first one's following tile.
+func (c *Client) selectRelays(s *shard, tile ct.Tile) (selected []topology.NodeName, next ct.Tile) {
 	head := s.getLastResult().head
 	if s.local != nil && s.local.IsFollowing() {
 		head = s.local.Head()
 	}
-	relays := listRelays(s.Nodes(), s.Zone, s.log.ID, head)
-	if len(relays) == 0 || !head.Exists() {
-		return "", next
+	if !head.Exists() || s.Transport.Pool.GetDistance() > maxRelayDistance {
+		return nil, next
 	}
-	relay = relays[tile.Index%uint64(len(relays))]
-	if s.Monitor.GetPenalty(monitor.Read, relay) > 0 || s.Transport.Pool.GetDistance() > maxRelayDistance {
-		return "", next
+	relays := listRelays(s.Nodes(), s.Zone, s.log.ID, head)
+	for offset := 0; offset < len(relays) && len(selected) < askedRelayCount; offset++ {
+		if relay := relays[(tile.Index+uint64(offset))%uint64(len(relays))]; s.Monitor.GetPenalty(monitor.Read, relay) == 0 {
+			selected = append(selected, relay)
+		}
 	}
 	next = tile
 	next.Index += uint64(len(relays))
-	return relay, next
+	return selected, next
 }
 
-// readFullDataTile asks the relay, and then the members if it fails or is slow.
+// readFullDataTile asks the relays, and then the members, each once the previous one has failed or is slow.
 func (c *Client) readFullDataTile(ctx context.Context, s *shard, tile ct.Tile, request *writesetpb.PageRequest) (TilePage, error) {
-	relay, next := c.selectRelay(s, tile)
-	if relay == "" {
+	relays, next := c.selectRelays(s, tile)
+	if len(relays) == 0 {
 		return c.readPage(ctx, request)
-	}
-	relayRequest := &writesetpb.PageRequest{Shard: request.Shard, TilePath: request.TilePath, IsForRelay: true}
-	if next.End() <= c.GetCommittedSize(s.log.Name) {
-		relayRequest.NextRelayIndex = next.Index
 	}
 	// ErrSealed is an answer, after which no other source is asked.
 	type answer struct {
 		page TilePage
 		err  error
 	}
-	delay, startTime := s.Monitor.GetHedgeDelay(monitor.Read), time.Now()
-	var hasRelayEnded atomic.Bool
-	first, err := hedge.Read(ctx, []bool{true, false}, delay, func(ctx context.Context, isRelay bool) (result answer, err error) {
-		if isRelay {
-			result.page, err = parsePage(c.readRelayPage(ctx, relay, relayRequest))
-			hasRelayEnded.Store(ctx.Err() == nil)
-			if err == nil {
-				s.Monitor.RecordCall(monitor.Read, relay, time.Since(startTime))
-			}
-		} else if result.page, err = c.readPage(ctx, request); err == nil && !hasRelayEnded.Load() {
-			s.Monitor.Demote(monitor.Read, relay)
+	var hasEnded [askedRelayCount]atomic.Bool
+	readSource := func(ctx context.Context, position int) (TilePage, error) {
+		if position == len(relays) {
+			return c.readPage(ctx, request)
 		}
+		relayRequest, startTime := &writesetpb.PageRequest{Shard: request.Shard, TilePath: request.TilePath, IsForRelay: true}, time.Now()
+		if position == 0 && next.End() <= c.GetCommittedSize(s.log.Name) {
+			relayRequest.NextRelayIndex = next.Index
+		}
+		page, err := parsePage(c.readRelayPage(ctx, relays[position], relayRequest))
+		hasEnded[position].Store(ctx.Err() == nil)
+		if err == nil {
+			s.Monitor.RecordCall(monitor.Read, relays[position], time.Since(startTime))
+		}
+		return page, err
+	}
+	positions := make([]int, len(relays)+1)
+	for position := range positions {
+		positions[position] = position
+	}
+	first, err := hedge.Read(ctx, positions, s.Monitor.GetHedgeDelay(monitor.Read), func(ctx context.Context, position int) (answer, error) {
+		page, err := readSource(ctx, position)
 		if errors.Is(err, ErrSealed) {
 			return answer{err: err}, nil
 		}
-		return result, err
+		for earlier, relay := range relays[:position] {
+			if err == nil && !hasEnded[earlier].Load() {
+				s.Monitor.Demote(monitor.Read, relay)
+			}
+		}
+		return answer{page: page}, err
 	})
 	return first.page, cmp.Or(err, first.err)
 }

@@ -126,14 +126,16 @@ func (grpcTiles) ReadPage(context.Context, *writesetpb.PageRequest) (*writesetpb
 	return &writesetpb.Page{Content: []byte("tile"), EndOffset: ct.TileWidth}, nil
 }
 
-// startMembersBesideRelay returns a client of three members that serve tiles only over gRPC.
-func startMembersBesideRelay(t *testing.T, registerRelay func(*peer.Server)) *writeset.Client {
+// startMembersBesideRelay returns a client of three members that serve tiles only over gRPC. Each function sets up one relay.
+func startMembersBesideRelay(t *testing.T, registerRelays ...func(*peer.Server)) *writeset.Client {
 	members := startScriptedMembers(t, func(node *peertest.Peer) { writesetpb.RegisterTilesServer(node.Server, grpcTiles{}) })
 	head := members.buildHead(ct.TileWidth, 1, protocol.Active)
 	members.setState(head, head)
-	relay := members.Add("relay", topology.RoleStorage)
-	registerRelay(relay.Server)
-	relay.Start()
+	for index, registerRelay := range registerRelays {
+		relay := members.Add(topology.NodeName("relay"+strconv.Itoa(index)), topology.RoleStorage)
+		registerRelay(relay.Server)
+		relay.Start()
+	}
 	testutil.WaitUntil(t, sequencertest.Timeout, "the write set is known", func() bool {
 		_, err := members.client.ReadCheckpoint(t.Context(), shard)
 		return err == nil
@@ -161,4 +163,21 @@ func TestSilentRelayIsNotAskedForEachTile(t *testing.T) {
 	}
 	testutil.WaitUntil(t, sequencertest.Timeout, "the relay is asked", func() bool { return callCount.Load() > 0 })
 	require.LessOrEqual(t, callCount.Load(), 1+int64(time.Since(startTime)/time.Second))
+}
+
+func TestAnotherRelayReplacesAFailedOne(t *testing.T) {
+	t.Parallel()
+	newRelay := func(response *writesetpb.LinkPage) func(*peer.Server) {
+		return func(server *peer.Server) {
+			server.RegisterLink(peer.LinkService{Name: "tile", ServerRole: topology.RoleStorage}, func(_ []byte, responder peer.Responder) { responder.Queue(response, nil) })
+		}
+	}
+	client := startMembersBesideRelay(t,
+		newRelay(&writesetpb.LinkPage{Error: []byte("failed")}),
+		newRelay(&writesetpb.LinkPage{Page: &writesetpb.Page{Content: []byte("relayed"), EndOffset: ct.TileWidth, IsGzip: true}}))
+	client.DisableHedging()
+	for index := range uint64(2) {
+		tile := ct.Tile{Kind: ct.DataTile, Index: index, Width: ct.TileWidth}
+		require.Equal(t, "relayed", string(testutil.Must(client.ReadTilePage(t.Context(), shard, tile, 0)).Content), "tile %d", index)
+	}
 }
