@@ -29,19 +29,26 @@ const (
 	// timeConstant smooths the idle share. It must be several times the delay with which a load
 	// balancer applies a weight, or the weights of busy nodes oscillate.
 	timeConstant = 4 * time.Second
-	// commitPathExponent applies to the idle share. With 2, three busy members have weights of 1 to 3, which are too coarse.
-	commitPathExponent = 1.5
+	// The exponent of the idle share on the commit path is at least minExponent. With 2, three busy members have weights of
+	// 1 to 3, which are too coarse. It rises by 1 for each nodesPerExponent submit nodes, since more can take the traffic.
+	minExponent, nodesPerExponent = 1.5, 5
 	// A node that has started or was late is idle only because it has no traffic, and clients have no connections to it.
 	// Its weight is therefore at most initialLimit, plus limitIncrease for each second since.
 	initialLimit, limitIncrease = 10, 3
 )
 
+// Node describes the node of a Meter. The functions must not block.
+type Node struct {
+	IsOnCommitPath, IsLate func() bool
+	// CountSubmitNodes covers the whole cluster.
+	CountSubmitNodes func() int
+}
+
 // Meter is safe for concurrent use. It takes samples only when it is called.
 type Meter struct {
 	// measureIdleShare covers the time since its previous call.
 	measureIdleShare func() (float64, error)
-	isOnCommitPath   func() bool
-	isLate           func() bool
+	node             Node
 	weight           atomic.Int64
 
 	mutex      sync.Mutex
@@ -52,17 +59,17 @@ type Meter struct {
 }
 
 // NewMeter returns a Meter for a process that may use processorCount processors at once.
-func NewMeter(processorCount int, isOnCommitPath, isLate func() bool) *Meter {
+func NewMeter(processorCount int, node Node) *Meter {
 	var processors hostmetrics.ProcessorMeter
 	_, _ = processors.MeasureUsage() // This call only starts the first interval. Later ones report errors.
 	return newMeter(func() (float64, error) {
 		usage, err := processors.MeasureUsage()
 		return usage.ComputeIdleShare(processorCount), err
-	}, isOnCommitPath, isLate)
+	}, node)
 }
 
-func newMeter(measureIdleShare func() (float64, error), isOnCommitPath, isLate func() bool) *Meter {
-	meter := &Meter{measureIdleShare: measureIdleShare, isOnCommitPath: isOnCommitPath, isLate: isLate, sampleTime: time.Now(), idleShare: 1, limitTime: time.Now()}
+func newMeter(measureIdleShare func() (float64, error), node Node) *Meter {
+	meter := &Meter{measureIdleShare: measureIdleShare, node: node, sampleTime: time.Now(), idleShare: 1, limitTime: time.Now()}
 	meter.weight.Store(initialLimit)
 	return meter
 }
@@ -73,7 +80,7 @@ func (m *Meter) GetWeight() int {
 		defer m.mutex.Unlock()
 		m.updateWeight()
 	}
-	if m.isLate() {
+	if m.node.IsLate() {
 		return Min
 	}
 	return max(Min, int(m.weight.Load()))
@@ -92,10 +99,10 @@ func (m *Meter) updateWeight() {
 	}
 	m.idleShare = sample + (m.idleShare-sample)*math.Exp(-elapsed.Seconds()/timeConstant.Seconds())
 	share := m.idleShare
-	if m.isOnCommitPath() {
-		share = math.Pow(share, commitPathExponent)
+	if m.node.IsOnCommitPath() {
+		share = math.Pow(share, max(minExponent, float64(m.node.CountSubmitNodes())/nodesPerExponent))
 	}
-	if m.isLate() {
+	if m.node.IsLate() {
 		m.limitTime = m.sampleTime
 	}
 	limit := initialLimit + limitIncrease*m.sampleTime.Sub(m.limitTime).Seconds()

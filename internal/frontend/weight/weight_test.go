@@ -28,7 +28,9 @@ func runBalancer(t *testing.T, nodes []modelNode, publicLoad float64, seconds in
 	synctest.Test(t, func(*testing.T) {
 		var meters []*Meter
 		for i := range nodes {
-			meters = append(meters, newMeter(func() (float64, error) { return nodes[i].getIdleShare(), nil }, func() bool { return nodes[i].isOnCommitPath }, returnFalse))
+			meters = append(meters, newMeter(func() (float64, error) { return nodes[i].getIdleShare(), nil }, Node{
+				IsOnCommitPath: func() bool { return nodes[i].isOnCommitPath }, IsLate: returnFalse, CountSubmitNodes: func() int { return len(nodes) },
+			}))
 		}
 		time.Sleep(time.Minute) // The nodes have started long before the load.
 		for range seconds {
@@ -67,10 +69,20 @@ func TestWeightsSettleWithoutFillingANode(t *testing.T) {
 				}
 			}
 			last := history[len(history)-1]
-			require.Less(t, last[0].publicLoad, last[1].publicLoad)
+			if len(last) < 20 {
+				require.Less(t, last[0].publicLoad, last[1].publicLoad)
+			} else {
+				require.Less(t, max(last[0].publicLoad, last[1].publicLoad), last[len(last)-1].publicLoad/10, "both have about the least weight")
+			}
 			require.LessOrEqual(t, last[1].publicLoad, last[len(last)-1].publicLoad)
 		})
 	}
+}
+
+func TestLargeClusterUnloadsTheCommitPath(t *testing.T) {
+	last := runBalancer(t, newModelNodes(0.55, 0.55, 17), 10, 60)[59]
+	require.Less(t, last[1].publicLoad, last[19].publicLoad/8)
+	require.Greater(t, last[1].getIdleShare(), last[19].getIdleShare())
 }
 
 func TestIdleClusterHasNearlyEqualWeights(t *testing.T) {
@@ -88,7 +100,7 @@ func TestSaturatedNodesKeepTheirTraffic(t *testing.T) {
 func TestFailedSampleKeepsTheWeight(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var sampleErr error
-		meter := newMeter(func() (float64, error) { return 0.4, sampleErr }, returnFalse, returnFalse)
+		meter := newMeter(func() (float64, error) { return 0.4, sampleErr }, Node{IsOnCommitPath: returnFalse, IsLate: returnFalse})
 		time.Sleep(time.Minute)
 		require.Equal(t, 40, meter.GetWeight())
 		sampleErr = errors.New("unreadable")
@@ -102,7 +114,7 @@ func returnFalse() bool { return false }
 func TestWeightRisesSlowlyAfterAStartAndAfterLateness(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		isLate := false
-		meter := newMeter(func() (float64, error) { return 1, nil }, returnFalse, func() bool { return isLate })
+		meter := newMeter(func() (float64, error) { return 1, nil }, Node{IsOnCommitPath: returnFalse, IsLate: func() bool { return isLate }})
 		for range 2 {
 			for second := range 40 {
 				require.Equal(t, min(Max, 10+3*second), meter.GetWeight())
