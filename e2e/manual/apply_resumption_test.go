@@ -43,3 +43,19 @@ func TestRecoverSkipsUncreatedShards(t *testing.T) {
 	require.Contains(t, s.runSection("A machine is lost during a cold start"), "Shard 2027h1 is not created")
 	require.Positive(t, s.submitChains("2027h2", "n1").Receipts)
 }
+
+func TestApplyRestartsANodeThatStopsAnsweringDuringTheRun(t *testing.T) {
+	s := newSite(t)
+	s.deployCluster()
+	s.replaceLine("version: 1", "${0}bulk_read_bytes_per_second: 1000000000\n")
+	// n3 is paused from the restart of n2 until its own bundle is installed.
+	s.writeFile("pausing/ssh", `#!/usr/bin/env bash
+case $* in
+  "n2 sudo systemctl restart "*) kill -STOP "$(cat "$HOSTS/n3/pid")" ;;
+  "n3 sudo tilelog bundle install "*) kill -CONT "$(cat "$HOSTS/n3/pid")" ;;
+esac
+PATH=${PATH#*:} exec ssh "$@"
+`)
+	require.Contains(t, s.runScript("chmod +x pausing/ssh; PATH=$PWD/pausing:$PATH; "+applyCommand+" --allow-outage"), "Restarting n3")
+	s.runScript("tilelog status --wait 1m")
+}

@@ -19,6 +19,8 @@ const pollInterval = 200 * time.Millisecond
 // which a node cannot start reaches only one of them.
 func (r *rollout) runActions(ctx context.Context) error {
 	stopped := r.selectHosts(r.needsStart)
+	// Each of these must answer with its new configuration, even if it becomes silent during the run.
+	pending := slices.Concat(stopped, r.selectHosts(r.isOutdated))
 	if err := r.startNodes(ctx, stopped); err != nil {
 		return err
 	}
@@ -28,13 +30,18 @@ func (r *rollout) runActions(ctx context.Context) error {
 				return err
 			}
 		}
+		if slices.Contains(pending, h) && r.isDown(h) {
+			if err := r.waitUntilUp(ctx, h); err != nil {
+				return err
+			}
+		}
 		if r.needsRestart(h) {
 			if err := r.restartNode(ctx, h); err != nil {
 				return err
 			}
 		}
 	}
-	for _, h := range r.selectHosts(r.needsReload) {
+	for _, h := range slices.Concat(pending, r.selectHosts(r.needsReload)) {
 		if err := r.waitForConfiguration(ctx, h); err != nil {
 			return err
 		}
@@ -84,7 +91,7 @@ func (r *rollout) startNodes(ctx context.Context, hosts []*host) error {
 		}
 	}
 	for _, h := range hosts {
-		if err := r.waitForAnswer(ctx, h, func() bool { return r.getMember(h).State != topology.StateDown }); err != nil {
+		if err := r.waitUntilUp(ctx, h); err != nil {
 			return err
 		}
 	}
@@ -128,6 +135,12 @@ func (r *rollout) waitForConfiguration(ctx context.Context, h *host) error {
 		return fmt.Errorf("%w\nIt reports: %s", err, reason)
 	}
 	return err
+}
+
+func (r *rollout) isDown(h *host) bool { return r.getMember(h).State == topology.StateDown }
+
+func (r *rollout) waitUntilUp(ctx context.Context, h *host) error {
+	return r.waitForAnswer(ctx, h, func() bool { return !r.isDown(h) })
 }
 
 func (r *rollout) waitForAnswer(ctx context.Context, h *host, hasAnswered func() bool) error {

@@ -1,0 +1,3 @@
+# The check of the promises after the third release
+
+The check is in progress.
