@@ -19,13 +19,13 @@ func TestRestartedMemberServesOnlyWhatACommittedRootCovers(t *testing.T) {
 	for _, kind := range []ct.TileKind{ct.DataTile, ct.HashTile} {
 		for width := 1; width <= 16; width++ {
 			tile := ct.Tile{Kind: kind, Width: width}
-			_, _, err := f.replica.ReadTilePage(tile, 0, 1, []ct.TreeHead{{}, otherTree, longerTree})
+			_, _, err := f.replica.ReadTilePage(nil, tile, 0, 1, []ct.TreeHead{{}, otherTree, longerTree})
 			require.ErrorIs(t, err, ErrUnpublished, tile.Path())
-			_, _, err = f.replica.ReadTilePage(tile, 0, 1, []ct.TreeHead{otherTree, committed})
+			_, _, err = f.replica.ReadTilePage(nil, tile, 0, 1, []ct.TreeHead{otherTree, committed})
 			require.Equal(t, width <= 10, err == nil, "%s: error %v", tile.Path(), err)
 		}
 	}
-	page, endOffset, err := f.replica.ReadTilePage(ct.Tile{Kind: ct.DataTile, Width: 10}, 4, len(f.entries[4])+1, []ct.TreeHead{committed})
+	page, endOffset, err := f.replica.ReadTilePage(nil, ct.Tile{Kind: ct.DataTile, Width: 10}, 4, len(f.entries[4])+1, []ct.TreeHead{committed})
 	require.NoError(t, err)
 	require.Equal(t, 6, endOffset)
 	require.Equal(t, bytes.Join(f.entries[4:6], nil), page)

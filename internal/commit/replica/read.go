@@ -150,28 +150,29 @@ func (r *Replica) readVerifiedEntries(buffer []byte, t *tail, start, end ct.Tree
 // ReadTile returns an uncompressed published tile. Tiles from ct.SegmentLevel up
 // are never sealed.
 func (r *Replica) ReadTile(tile ct.Tile) ([]byte, error) {
-	content, _, err := r.ReadTilePage(tile, 0, math.MaxInt, nil)
+	content, _, err := r.ReadTilePage(nil, tile, 0, math.MaxInt, nil)
 	return content, err
 }
 
 // ReadTilePage is like ReadTile, but of a data tile it returns only about pageBytes: the
 // entries at positions [startOffset, endOffset). It also reads the part of the tail that
 // has the root of one of committed, which the caller must know to be committed trees.
-func (r *Replica) ReadTilePage(tile ct.Tile, startOffset, pageBytes int, committed []ct.TreeHead) (content []byte, endOffset int, err error) {
+// Entries overwrite buffer, if that has the capacity.
+func (r *Replica) ReadTilePage(
+	buffer []byte, tile ct.Tile, startOffset, pageBytes int, committed []ct.TreeHead,
+) (content []byte, endOffset int, err error) {
 	if tile.Kind == ct.HashTile {
 		content, err = r.readHashTile(tile, committed)
 		return content, tile.Width, err
 	}
 	tileStart := ct.TreeSize(tile.Start())
-	content, pageEnd, err := r.readEntryPage(nil, tileStart+ct.TreeSize(startOffset), tile.End(), pageBytes, committed)
+	content, pageEnd, err := r.readEntryPage(buffer, tileStart+ct.TreeSize(startOffset), tile.End(), pageBytes, committed)
 	return content, int(pageEnd - tileStart), err
 }
 
-// ReadDataPage is like ReadTilePage for a published data tile. It overwrites buffer, if that has the capacity.
+// ReadDataPage is like ReadTilePage for a published data tile.
 func (r *Replica) ReadDataPage(buffer []byte, tile ct.Tile, startOffset, pageBytes int) (content []byte, endOffset int, err error) {
-	tileStart := ct.TreeSize(tile.Start())
-	content, pageEnd, err := r.readEntryPage(buffer, tileStart+ct.TreeSize(startOffset), tile.End(), pageBytes, nil)
-	return content, int(pageEnd - tileStart), err
+	return r.ReadTilePage(buffer, tile, startOffset, pageBytes, nil)
 }
 
 // VerifyEntries compares entries with the checksum of the published entries [start, end). It reads no file.

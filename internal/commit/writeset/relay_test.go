@@ -4,13 +4,16 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"navarretrust.example/tilelog/internal/cluster/peer"
 	"navarretrust.example/tilelog/internal/cluster/peer/peertest"
@@ -180,4 +183,25 @@ func TestAnotherRelayReplacesAFailedOne(t *testing.T) {
 		tile := ct.Tile{Kind: ct.DataTile, Index: index, Width: ct.TileWidth}
 		require.Equal(t, "relayed", string(testutil.Must(client.ReadTilePage(t.Context(), shard, tile, 0)).Content), "tile %d", index)
 	}
+}
+
+func TestConcurrentTileReadsShareNoBuffer(t *testing.T) {
+	t.Parallel()
+	const tileCount, readerCount = 3, 12
+	reader := publishTiles(t, sequencertest.Start(t), tileCount, func(int) string { return strings.Repeat(rand.Text(), 8) })
+	var readers errgroup.Group
+	for i := range uint64(readerCount) {
+		tile := ct.Tile{Kind: ct.DataTile, Index: i % tileCount, Width: ct.TileWidth}
+		expected := testutil.Must(reader.WriteSets.ReadTile(t.Context(), shard, tile))
+		require.Equal(t, tile.Start(), testutil.Must(ct.ParseLeaves(expected))[0].Index())
+		readers.Go(func() error {
+			for range 10 {
+				if content, err := reader.WriteSets.ReadTile(t.Context(), shard, tile); err != nil || !bytes.Equal(expected, content) {
+					return errors.Join(fmt.Errorf("%s differs from its first read", tile.Path()), err)
+				}
+			}
+			return nil
+		})
+	}
+	require.NoError(t, readers.Wait())
 }

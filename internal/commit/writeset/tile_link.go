@@ -55,7 +55,9 @@ func (t *tileServer) handleLinkCall(encoded []byte, responder peer.Responder) {
 		return
 	}
 	t.linkReads.StartRead(responder, readTimeout, func(ctx context.Context) {
-		if page, err := t.ReadPage(ctx, request); err != nil {
+		buffer := pageBuffers.Get().(*[]byte)
+		defer pageBuffers.Put(buffer)
+		if page, err := t.readPageInto(ctx, request, buffer); err != nil {
 			pagelink.Respond(responder, &writesetpb.LinkPage{Error: []byte(err.Error())}, 0)
 		} else {
 			sendLinkPage(responder, page)
@@ -63,13 +65,14 @@ func (t *tileServer) handleLinkCall(encoded []byte, responder peer.Responder) {
 	})
 }
 
-var minLZBuffers = sync.Pool{New: func() any { return new([]byte) }}
+// pageBuffers holds the uncompressed and the MinLZ content of a page until it is sent.
+var pageBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 func sendLinkPage(responder peer.Responder, page *writesetpb.Page) {
 	response := &writesetpb.LinkPage{Page: page}
 	if !page.IsGzip && len(page.Content) >= minMinLZBytes {
-		buffer := minLZBuffers.Get().(*[]byte)
-		defer minLZBuffers.Put(buffer)
+		buffer := pageBuffers.Get().(*[]byte)
+		defer pageBuffers.Put(buffer)
 		// A page above minlz.MaxBlockSize stays uncompressed.
 		if compressed, err := minlz.Encode(*buffer, page.Content, minlz.LevelFastest); err == nil {
 			*buffer, page.Content, response.IsMinlz = compressed, compressed, true

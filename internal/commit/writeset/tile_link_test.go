@@ -20,8 +20,8 @@ func BenchmarkRemoteTile(b *testing.B) {
 		return string(content)
 	})
 	member := reader.DescribeShard().Sequencer
-	for name, tile := range map[string]ct.Tile{"data": firstDataTile, "hash": {Width: ct.TileWidth}} {
-		request := &writesetpb.PageRequest{Shard: string(shard), TilePath: tile.Path(), AcceptsGzip: true}
+	for name, tile := range map[string]ct.Tile{"data": firstDataTile, "uncompressed": firstDataTile, "hash": {Width: ct.TileWidth}} {
+		request := &writesetpb.PageRequest{Shard: string(shard), TilePath: tile.Path(), AcceptsGzip: name != "uncompressed"}
 		b.Run(name+"/link", func(b *testing.B) {
 			for b.Loop() {
 				testutil.Must(writeset.ReadRemotePage(writeset.Transport{Pool: reader.Pool}, b.Context(), member, request))

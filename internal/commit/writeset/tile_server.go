@@ -60,6 +60,11 @@ func newTileServer(shards *table.Table[ct.ShardName, *shard], readPage func(cont
 
 // ReadPage implements the Tiles service.
 func (t *tileServer) ReadPage(ctx context.Context, request *writesetpb.PageRequest) (*writesetpb.Page, error) {
+	return t.readPageInto(ctx, request, new([]byte))
+}
+
+// readPageInto stores an uncompressed page of a data tile in buffer, which it may grow.
+func (t *tileServer) readPageInto(ctx context.Context, request *writesetpb.PageRequest, buffer *[]byte) (*writesetpb.Page, error) {
 	s := t.shards.Find(ct.ShardName(request.Shard))
 	if s == nil {
 		return nil, fmt.Errorf("shard %q is not configured", request.Shard)
@@ -84,15 +89,18 @@ func (t *tileServer) ReadPage(ctx context.Context, request *writesetpb.PageReque
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	content, endOffset, err := t.readUncompressed(ctx, s.local, tile, int(request.StartOffset), s.listCommittedHeads())
+	content, endOffset, err := t.readUncompressed(ctx, *buffer, s.local, tile, int(request.StartOffset), s.listCommittedHeads())
 	if errors.Is(err, ErrSealed) {
 		return &writesetpb.Page{IsSealed: true}, nil
+	}
+	if err == nil && tile.Kind == ct.DataTile {
+		*buffer = content
 	}
 	return &writesetpb.Page{Content: content, EndOffset: uint32(endOffset)}, err
 }
 
 func (t *tileServer) readUncompressed(
-	ctx context.Context, local *replica.Replica, tile ct.Tile, startOffset int, committed []ct.TreeHead,
+	ctx context.Context, buffer []byte, local *replica.Replica, tile ct.Tile, startOffset int, committed []ct.TreeHead,
 ) (content []byte, endOffset int, err error) {
 	// Hash tiles are in memory.
 	if tile.Kind == ct.DataTile {
@@ -101,7 +109,7 @@ func (t *tileServer) readUncompressed(
 		}
 		defer t.diskReads.Release(1)
 	}
-	return local.ReadTilePage(tile, startOffset, segment.PageBytes, committed)
+	return local.ReadTilePage(buffer, tile, startOffset, segment.PageBytes, committed)
 }
 
 func isFullDataTile(tile ct.Tile) bool { return tile.Kind == ct.DataTile && tile.Width == ct.TileWidth }
@@ -115,7 +123,7 @@ func (t *tileServer) readLocalCompressed(ctx context.Context, s *shard, tile ct.
 	if base, published := s.local.Bounds(); !isFullDataTile(tile) || tile.End() <= base || tile.End() > published {
 		return nil, nil
 	}
-	return t.compressTile(ctx, tileKey{s.log.Name, tile}, func() ([]byte, int, error) { return t.readUncompressed(ctx, s.local, tile, 0, nil) })
+	return t.compressTile(ctx, tileKey{s.log.Name, tile}, func() ([]byte, int, error) { return t.readUncompressed(ctx, nil, s.local, tile, 0, nil) })
 }
 
 // relayTile serves only what a member has served, so only committed entries.
