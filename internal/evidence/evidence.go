@@ -74,7 +74,7 @@ type Options struct {
 	// GetServedHead selects the shards that this node publishes. Two publishers are safe.
 	// The head's epoch, generation and mode are those of a signed head.
 	GetServedHead func(ct.ShardName) (head protocol.Head, isSequencer bool)
-	// IsMonitored, if not nil, reports whether monitors read a shard from the mirror. IsStandby is required for such shards.
+	// IsMonitored, if not nil, reports whether monitors read a shard from the mirror. IsStandby is required to run with a mirror.
 	IsMonitored, IsStandby func(ct.ShardName) bool
 	// BuildMetadata returns the shard's metadata.LogPath as of a head whose lifecycle is committed.
 	BuildMetadata func(context.Context, ct.ShardName, protocol.Head) ([]byte, error)

@@ -57,7 +57,9 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 // Run publishes each shard while this node is its sequencer, until ctx ends.
 func (s *Service) Run(ctx context.Context) error {
 	var keepAlive sync.WaitGroup
-	keepAlive.Go(func() { s.keepRingConnectionsOpen(ctx) })
+	if s.options.Sources.WaitsForMirror() && len(s.options.Signers) > 0 {
+		keepAlive.Go(func() { s.keepRingConnectionsOpen(ctx, s.bucket.OpenRing(s.options.Signers[0].Name).OpenConnections) })
+	}
 	s.shards.Run(ctx, s.runShard)
 	keepAlive.Wait()
 	return nil

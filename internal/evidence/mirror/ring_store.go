@@ -20,16 +20,11 @@ import (
 
 	"github.com/minio/minio-go/v7"
 
-	"navarretrust.example/tilelog/internal/base/wait"
 	"navarretrust.example/tilelog/internal/commit/ring"
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
-const (
-	ringDirectory = "mirror/ring"
-	// keepAliveInterval is shorter than the time after which services close an idle connection.
-	keepAliveInterval = 15 * time.Second
-)
+const ringDirectory = "mirror/ring"
 
 // ringClients has its own connections, which no upload of a tile can occupy. It sends each request once, because the ring paces the attempts.
 type ringClients struct {
@@ -175,14 +170,8 @@ func (s RingStore) PutSlot(ctx context.Context, slot int, expected ring.Tag, con
 	return version, s.bucket.wrapError("PUT", key, err)
 }
 
-// KeepConnectionsOpen runs until ctx ends. A takeover of any shard of the bucket then waits for no handshake and no credentials.
-func (s RingStore) KeepConnectionsOpen(ctx context.Context) {
-	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, keepAliveInterval) {
-		s.openConnections(ctx)
-	}
-}
-
-func (s RingStore) openConnections(ctx context.Context) {
+// OpenConnections prepares a takeover of any shard of the bucket, which then waits for no handshake and no credentials.
+func (s RingStore) OpenConnections(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	var requests sync.WaitGroup

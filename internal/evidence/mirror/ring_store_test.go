@@ -108,8 +108,8 @@ func TestRingKeepsAConnectionForEachRequestOfASearch(t *testing.T) {
 		arrivals.Wait()
 		service.ServeHTTP(response, request)
 	})
-	store.openConnections(t.Context())
+	store.OpenConnections(t.Context())
 	arrivals.Add(ring.FindRequestCount)
-	store.openConnections(t.Context())
+	store.OpenConnections(t.Context())
 	require.EqualValues(t, ring.FindRequestCount, connectionCount.Load())
 }
