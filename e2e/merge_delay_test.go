@@ -68,3 +68,26 @@ func testMergeDelay(t *testing.T, mode config.MirrorMode, refusedSuffix string) 
 	isMirrorDown.Store(false)
 	cluster.logChain(survivor, cluster.issueChain())
 }
+
+// The first receipts of a shard would otherwise stay invisible for as long as the bucket refuses checkpoints.
+func TestEmptyShardIssuesNoReceiptBeforeTheMonitoredMirrorHasACheckpoint(t *testing.T) {
+	cluster := startEvidenceCluster(t)
+	mirror, shardURL, _ := cluster.startMirror()
+	var acceptsCheckpoints atomic.Bool
+	cluster.interceptMirror(&mirror, func(request *http.Request) int {
+		if !acceptsCheckpoints.Load() && request.Method == http.MethodPut && strings.HasSuffix(request.URL.Path, "/checkpoint") {
+			return http.StatusForbidden
+		}
+		return http.StatusOK
+	})
+	require.NoError(t, cluster.EditConfigurations(func(node *config.Node) {
+		node.OutsideEvidence.Mirror = mirror
+		node.Metadata.MonitoringURL = strings.TrimSuffix(shardURL, cluster.Target.Logs[0].Name+"/")
+	}))
+	cluster.restartNodes(cluster.Nodes...)
+	cluster.waitForStatusAndJSON(` synchronous\b`, `"mirror_mode":"synchronous"`)
+	cluster.waitForRefusal(cluster.Nodes[0], "mirror_stale: ")
+
+	acceptsCheckpoints.Store(true)
+	cluster.logChain(cluster.Nodes[0], cluster.issueChain())
+}

@@ -38,9 +38,24 @@ func (cluster fixture) repeatShardCommand(name string, flags ...string) {
 	})
 }
 
+func runInEachMirrorMode(t *testing.T, test func(*testing.T, fixture)) {
+	installServers(t)
+	t.Parallel()
+	for _, mode := range []config.MirrorMode{config.MirrorAsynchronous, config.MirrorSynchronous} {
+		t.Run(string(mode), func(t *testing.T) {
+			cluster := startEvidenceCluster(t)
+			cluster.MirrorMode = mode
+			test(t, cluster)
+		})
+	}
+}
+
 // If the node with the mirror becomes the sequencer, the command waits for that mirror instead.
 func TestRetirementFailsIfOnlyAnotherNodeHasTheMirror(t *testing.T) {
-	cluster := startAsynchronousEvidenceCluster(t)
+	runInEachMirrorMode(t, testRetirementBesideADeviatingMirror)
+}
+
+func testRetirementBesideADeviatingMirror(t *testing.T, cluster fixture) {
 	cluster.logChain(cluster.Nodes[0], cluster.issueChain())
 	cluster.repeatShardCommand("freeze")
 	_, standby, _ := cluster.findRoles()
@@ -55,18 +70,35 @@ func TestRetirementFailsIfOnlyAnotherNodeHasTheMirror(t *testing.T) {
 }
 
 func TestRetirementFailsIfTheMirrorWasRemoved(t *testing.T) {
-	cluster := startAsynchronousEvidenceCluster(t)
+	runInEachMirrorMode(t, testRetirementAfterTheRemovalOfTheMirror)
+}
+
+func testRetirementAfterTheRemovalOfTheMirror(t *testing.T, cluster fixture) {
 	evidence := cluster.startMirrorWithoutTiles()
 	cluster.configureEvidence(evidence)
 	cluster.restartNodes(cluster.Nodes...)
 	cluster.waitUntilAllNodesAreReady()
 	cluster.waitForWrites(cluster.Nodes...)
+	isSynchronous := cluster.MirrorMode == config.MirrorSynchronous
+	if isSynchronous {
+		cluster.waitForStatusAndJSON(` synchronous\b`, `"mirror_mode":"synchronous"`)
+	}
 	cluster.repeatShardCommand("freeze")
 	cluster.configureEvidence(config.OutsideEvidence{IsNone: true})
 	cluster.restartNodes(cluster.Nodes...)
+	shard := cluster.Target.Logs[0].Name
+	if isSynchronous {
+		// The shard has no sequencer until it is detached.
+		cluster.waitForOperatorOutput("tilelog mirror detach", "status")
+		_, err := cluster.runOperator(3*time.Second, "shard", "retire", shard, "--confirm", shard, "--without-mirror")
+		require.Error(t, err)
+		cluster.waitUntil(func() error {
+			_, err := cluster.runOperator(harness.RecoveryTimeout, "mirror", "detach", "--yes")
+			return err
+		})
+	}
 	cluster.waitUntilAllNodesAreReady()
 
-	shard := cluster.Target.Logs[0].Name
 	cluster.waitForOperatorOutput("has had a mirror", "shard", "retire", shard, "--confirm", shard)
 	require.NotContains(t, testutil.Must(cluster.runOperator(harness.RecoveryTimeout, "shard", "list")), "retired")
 	cluster.repeatShardCommand("retire", "--without-mirror")
