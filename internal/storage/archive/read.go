@@ -12,7 +12,7 @@ import (
 	"navarretrust.example/tilelog/internal/storage/segment"
 )
 
-// An object may have twice the length of the tile that was stored locally, plus slackBytes.
+// An object must be shorter than twice the length of the tile that was stored locally, plus slackBytes.
 const slackBytes = 4 << 10
 
 var errUnreadable = errors.New("the content is only in the bucket, which cannot be read")
@@ -57,7 +57,11 @@ func (a *Archive) ReadTile(ctx context.Context, id segment.ID, tile ct.Tile) ([]
 // fetchTile returns only content that matches digest. Its error never wraps one that would quarantine the local copy.
 func (s *shard) fetchTile(ctx context.Context, tile ct.Tile, digest segment.TileDigest) ([]byte, error) {
 	var content []byte
-	err := s.readRange(ctx, tile.Path(), 0, int64(2*digest.Length+slackBytes), func(stored []byte) (err error) {
+	limit := 2*digest.Length + slackBytes
+	err := s.readRange(ctx, tile.Path(), 0, int64(limit), func(stored []byte) (err error) {
+		if len(stored) == limit { // The object may continue after a valid prefix.
+			return fmt.Errorf("%w: it has %d bytes or more", segment.ErrWrongTile, limit)
+		}
 		content, err = digest.VerifyTile(stored)
 		return err
 	})
