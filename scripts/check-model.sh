@@ -130,6 +130,22 @@ check_model mirror_ring 0 "${extents[@]}"
 for mutation in REUSE_UNCOVERED_SLOT SKIP_CARRY PIPELINE_OVER_EXTENT; do
   check_violation mirror_ring NO_LOST_RECEIPT "${extents[@]}" "$mutation"
 done
+gaps=("${extents[@]}" GAPS)
+check_model mirror_ring 0 "${gaps[@]}"
+for mutation in KEEP_EXTENTS_AFTER_GAP TRUST_OUTDATED_SIZE REPORT_UNRECORDED_COMPLETION; do
+  check_violation mirror_ring NO_LOST_RECEIPT "${gaps[@]}" "$mutation"
+done
+check_violation mirror_ring UNREACHABLE "${gaps[@]}" REACH_COMPLETION_AFTER_LAP
+generations=(WRITERS=3 SLOTS=2 DEPTH=1 OBJECTS=6 GENERATIONS)
+check_model mirror_ring 0 "${generations[@]}"
+check_violation mirror_ring NO_FORK "${generations[@]}" OPEN_WITHOUT_GENERATION
+check_violation mirror_ring NO_FORK "${generations[@]}" OPEN_BEFORE_GENERATION
+check_violation mirror_ring CAN_RESUME "${generations[@]}" GENERATION_BEFORE_CLAIM
+check_violation mirror_ring CAN_RESUME "${generations[@]}" GENERATION_BEFORE_CLOSING
+check_violation mirror_ring UNREACHABLE "${generations[@]}" REACH_SECOND_ENTRY
+check_model mirror_ring 0 "${ring[@]}" REBUILD
+check_violation mirror_ring CAN_RESUME "${ring[@]}" REBUILD IGNORE_REBUILD_COUNTER
+check_violation mirror_ring CAN_RESUME "${ring[@]}" REBUILD DROP_REBUILD_COUNTER
 check_violation mirror_ring TIMESTAMPS_INCREASE "${ring[@]}" SIGN_WITHOUT_PUT
 check_violation mirror_ring TIMESTAMPS_INCREASE "${ring[@]}" IGNORE_PARENT_TIMESTAMP
 check_violation mirror_ring CAN_RESUME "${ring[@]}" HALT_ON_COLLISION
