@@ -33,7 +33,7 @@ var (
 	// ErrSuperseded reports that a key held neither the expected object nor the writer's own.
 	ErrSuperseded = errors.New("another writer has written to the ring")
 	// ErrTimeout reports that an operation had no result after AnswerTimeout. Its writes may still take effect.
-	ErrTimeout = errors.New("the mirror did not complete the request in time")
+	ErrTimeout = errors.New("a request to the mirror failed or timed out")
 )
 
 // Environment is a Ring's only access to clocks and randomness. No method blocks. Each callback, of a Store too,

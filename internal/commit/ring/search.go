@@ -73,9 +73,12 @@ type search struct {
 	lastError      error
 }
 
-func (s *search) adjustReadLimit(readDuration time.Duration) {
-	s.minReadDuration = min(s.minReadDuration, readDuration)
-	if readDuration-s.minReadDuration < maxQueueDelay {
+// adjustReadLimit counts a failed read as late, however soon it has failed.
+func (s *search) adjustReadLimit(readDuration time.Duration, err error) {
+	if err == nil {
+		s.minReadDuration = min(s.minReadDuration, readDuration)
+	}
+	if err == nil && readDuration-s.minReadDuration < maxQueueDelay {
 		s.readLimit = min(s.readLimit+1, maxParallelRequests)
 	} else {
 		s.readLimit = max(s.readLimit-1, minReadLimit)
@@ -90,13 +93,16 @@ func (s *search) mayRepeat(age time.Duration) bool {
 // sendHedged repeats a read until one attempt succeeds.
 func sendHedged[Value any](s *search, copyCount int, send func(func(Value, error)), onSuccess func(Value)) {
 	var isAnswered bool
+	var pendingCount int
 	sendAttempt := func() {
 		if isAnswered || s.callback == nil {
 			return
 		}
 		s.requestCount++
+		pendingCount++
 		send(func(value Value, err error) {
 			s.requestCount--
+			pendingCount--
 			if isAnswered || s.callback == nil {
 				return
 			}
@@ -114,7 +120,7 @@ func sendHedged[Value any](s *search, copyCount int, send func(func(Value, error
 	remainingCount, startTime := maxReadAttempts-copyCount, s.ring.env.Now()
 	var repeatAttempt func()
 	repeatAttempt = func() {
-		if s.mayRepeat(s.ring.env.Now().Sub(startTime)) {
+		if pendingCount == 0 || s.mayRepeat(s.ring.env.Now().Sub(startTime)) {
 			remainingCount--
 			sendAttempt()
 		}
@@ -133,7 +139,7 @@ func (s *search) readSlot(slot, maxBytes, copyCount int) {
 	send := func(callback func(Object, error)) {
 		sendTime := s.ring.env.Now()
 		s.ring.options.Store.GetSlot(slot, maxBytes, AnswerTimeout, func(object Object, err error) {
-			s.adjustReadLimit(s.ring.env.Now().Sub(sendTime))
+			s.adjustReadLimit(s.ring.env.Now().Sub(sendTime), err)
 			callback(object, err)
 		})
 	}

@@ -1,6 +1,7 @@
 package ring_test
 
 import (
+	"io"
 	"testing"
 	"time"
 
@@ -39,4 +40,39 @@ func TestConcurrentSearchesOfASaturatedServiceSucceed(t *testing.T) {
 	}
 	require.True(t, f.runUntil(2*time.Minute, func() bool { return len(errs) == searchCount }))
 	require.Equal(t, make([]error, searchCount), errs)
+}
+
+// failingStore refuses its first reads at once, as a closed connection does.
+type failingStore struct {
+	ring.Store
+	clock        *clock
+	failureCount int
+}
+
+func (s *failingStore) GetSlot(slot, maxBytes int, timeout time.Duration, callback func(ring.Object, error)) {
+	if s.failureCount == 0 {
+		s.Store.GetSlot(slot, maxBytes, timeout, callback)
+		return
+	}
+	s.failureCount--
+	s.clock.After(0, func() { callback(ring.Object{}, io.ErrUnexpectedEOF) })
+}
+
+func TestRefusedReadDoesNotSlowTheSearchOfADistantService(t *testing.T) {
+	const latency = time.Second
+	f := newFixture(t, 1, ring.DefaultSlotCount, 0)
+	f.takeOver().commit(3)
+	f.network.MedianLatency, f.network.P99Latency = latency, latency
+	measureSearch := func() time.Duration {
+		startTime, isDone := f.now, false
+		ring.New(f.options).Find(0, func(_ ring.State, err error) { isDone = err == nil })
+		require.True(t, f.runUntil(time.Minute, func() bool { return isDone }))
+		return f.now.Sub(startTime)
+	}
+	expected := measureSearch()
+	store := &failingStore{Store: f.options.Store, clock: f.clock}
+	f.options.Store = store
+	for _, store.failureCount = range []int{1, 8} {
+		require.LessOrEqual(t, measureSearch(), expected+2*latency)
+	}
 }
