@@ -30,7 +30,7 @@ and could wait for good. One seed in 4,000 showed that; `TestTakeoverIntoAFullRi
 - **One clone suffices for a stale read.** A clone of a and c resume from the ring, while a and b are still a running majority. The asynchronous mode tolerates that clone, so the safety page was wrong to say that either fault model suffices.
   T6 cannot tell the clone from a restored disk. `checker.allowsStaleReads` is therefore justified. It now ends with the clones, so that the final reads are checked.
 - **The wait of 5 s is no guarantee.** A member that fails after the term has started gets 1 s in each fence, and a handover does not wait at all.
-- A takeover that is refused although every member answers claims the ring again about once a second. Such a copy of the cluster can depose a synchronous original, which is the stated case of two copies.
+- A takeover that is refused although every member answers claimed the ring again about once a second, [now once a minute](mirror-commits-second-review.md). Such a copy of the cluster can depose a synchronous original, which is the stated case of two copies.
 - If the lock and every member return to before an import's cutover, while a former member has a tail, `recover` and `import cutover` name each other. `recover --from-mirror` works.
 
 ## Schedules and mutations

@@ -34,7 +34,7 @@ the command retries for 30 s, and would override the mirror if it returned with 
 
 For a synchronous shard the forecast applies the ring's rules first. An open ring that is not behind makes the command an ordinary takeover, so it has a risk only without the lock's record.
 The forecast cannot see a standby's observed commit, or whether a later tail's entries continue the ring's tree. If either shows a restored bucket, the sequencer falls back to the disks,
-and may then skip an absent member without the question having been asked, unless a standby has already reported `no_quorum`.
+where it [omits an absent member only after a confirmation](mirror-commits-second-review.md).
 
 ## A total loss
 

@@ -73,6 +73,15 @@ func TestStandbyWithAnAsynchronousFileCompletesNoCreation(t *testing.T) {
 	require.Equal(t, protocol.Synchronous, w.getLockRecord().Head.Mirror.Mode)
 }
 
+func TestMajorityBesideAResumedCloneLearnsItsReceiptsAtTheNextPut(t *testing.T) {
+	t.Parallel()
+	w, b := resumeBesideARunningMajority(t)
+	expectedSize := w.checker.lastSigned.Size
+	w.runFor(protocol.Synchronous.GetIdleInterval() + 2*time.Second)
+	require.True(t, w.obtainCheckpoint(b, 5*time.Second))
+	require.Equal(t, expectedSize, b.process.lastRead.Verified.Size)
+}
+
 func (h *host) proposeAsynchronousMode() {
 	settings := h.settings[shardName]
 	settings.WaitsForMirror = false

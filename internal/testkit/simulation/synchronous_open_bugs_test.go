@@ -82,9 +82,9 @@ func TestUndetectedRestoreWithMemoryFromBeforeTheMode(t *testing.T) {
 	w.expectKnownFork(t, func() {})
 }
 
-// The clone counts as one stale disk. With C it resumes from the ring, while A and B are still a running majority.
-func TestMajorityBesideAResumedCloneServesNoStaleCheckpoint(t *testing.T) {
-	t.Parallel()
+// resumeBesideARunningMajority lets C and a clone of A, which counts as one stale disk, resume from the ring and issue
+// a receipt. A and B are still a running majority.
+func resumeBesideARunningMajority(t *testing.T) (w *world, b *host) {
 	w, a, b, c := startSynchronousSchedule(t)
 	clone := w.addClone(a)
 	c.usesClones = true
@@ -93,6 +93,13 @@ func TestMajorityBesideAResumedCloneServesNoStaleCheckpoint(t *testing.T) {
 	w.checker.allowsStaleReads = true
 	w.expect(w.runUntil(10*time.Second, func() bool { return c.getStatus().IsServing || clone.getStatus().IsServing }), "a second sequencer")
 	w.signOneEntry()
+	return w, b
+}
+
+// No rule can fix it. See journal/mirror-commits-second-review.md.
+func TestMajorityBesideAResumedCloneServesNoStaleCheckpoint(t *testing.T) {
+	t.Parallel()
+	w, b := resumeBesideARunningMajority(t)
 	isStale := w.obtainCheckpoint(b, time.Second) && b.process.lastRead.Verified.Size < w.checker.lastSigned.Size
 	require.NoError(t, w.violation)
 	testutil.ExpectFailure(t, func(t require.TestingT) { require.False(t, isStale) })
