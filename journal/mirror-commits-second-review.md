@@ -52,7 +52,7 @@ All removed lines of the 72 test files that changed since 24edf86 were read.
 |---|---|
 | Overlong tiles | Restored for archived segments and for those without a copy, with five kinds of excess. That found 3. |
 | Retirement with a removed or a deviating mirror | Both now run in both modes. A synchronous shard needs `mirror detach` first, and `--without-mirror` does not replace that. |
-| Seven other tests that were set to asynchronous | Their subject is a halt or a generation that the synchronous mode replaces, or a bucket that never answers. `TestForkFoundWhileServingHaltsEveryNode` needs a cluster that starts without its mirror. |
+| Nine other tests that were set to asynchronous | Their subject is a halt or a generation that the synchronous mode replaces, or a bucket that never answers. `TestForkFoundWhileServingHaltsEveryNode` needs a cluster that starts without its mirror. |
 | `TestIncompleteBucketDoesNotWait` lost "a stale size does not waive R7". | That was the only guard against 1. The new test has it, in the package that now decides. |
 | HAProxy's limits, the health deadline, `apply`'s restarts, the relay's hedging, the example configuration | They follow a changed constant, behavior or file, with the same assertions. |
 
