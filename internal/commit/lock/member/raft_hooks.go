@@ -42,6 +42,12 @@ type raftObserver struct {
 	requesters map[uint64]time.Time
 	// messageTicks has the tick of each member's last message, for isolationTickCount ticks.
 	messageTicks map[uint64]int
+	// appendTicks has the tick of the first append that each member has not answered, for as long as it sends other messages.
+	appendTicks map[uint64]int
+}
+
+func newRaftObserver(node raft.Node, ticker *time.Ticker) *raftObserver {
+	return &raftObserver{Node: node, ticker: ticker, requesters: map[uint64]time.Time{}, messageTicks: map[uint64]int{}, appendTicks: map[uint64]int{}}
 }
 
 // installRaftHooks changes unexported fields of server, which must not have started. etcd exports neither its vote, nor a way to
@@ -54,7 +60,7 @@ func installRaftHooks(server *etcdserver.EtcdServer, peerMonitor *monitor.Monito
 	}
 	log := getField[storage.Storage](server, "r", "storage")
 	*log = measuredStorage{*log, peerMonitor}
-	observer := &raftObserver{Node: *node, ticker: *getField[*time.Ticker](server, "r", "ticker"), requesters: map[uint64]time.Time{}, messageTicks: map[uint64]int{}}
+	observer := newRaftObserver(*node, *getField[*time.Ticker](server, "r", "ticker"))
 	*node, *transport = observer, &commitFilter{Transporter: haltFilter{*transport, observer}, hasRecentRequest: observer.hasRecentRequest}
 	return observer
 }
@@ -74,6 +80,7 @@ func (o *raftObserver) Tick() {
 	o.tickCount, o.tickTime = o.tickCount+1, time.Now()
 	maps.DeleteFunc(o.requesters, func(_ uint64, requestTime time.Time) bool { return time.Since(requestTime) > probeTimeout })
 	maps.DeleteFunc(o.messageTicks, func(_ uint64, tick int) bool { return o.tickCount-tick > isolationTickCount })
+	maps.DeleteFunc(o.appendTicks, func(memberID uint64, _ int) bool { return o.tickCount-o.messageTicks[memberID] > isolationTickCount })
 	o.mutex.Unlock()
 	o.Node.Tick()
 }
@@ -86,10 +93,22 @@ func (o *raftObserver) Step(ctx context.Context, message *raftpb.Message) error 
 		o.leaderTime, o.leaderTick = time.Now(), o.tickCount
 	case raftpb.MsgProp, raftpb.MsgReadIndex:
 		o.requesters[message.GetFrom()] = time.Now()
+	case raftpb.MsgAppResp, raftpb.MsgVoteResp:
+		delete(o.appendTicks, message.GetFrom())
 	default:
 	}
 	o.mutex.Unlock()
 	return o.Node.Step(ctx, message)
+}
+
+func (o *raftObserver) recordAppends(sent []*raftpb.Message) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for _, message := range sent {
+		if _, isPending := o.appendTicks[message.GetTo()]; !isPending && message.GetType() == raftpb.MsgApp {
+			o.appendTicks[message.GetTo()] = o.tickCount
+		}
+	}
 }
 
 // getLeaderSilence returns for how long this process has run without a message from a leader.
@@ -115,10 +134,12 @@ func (o *raftObserver) isHung() bool {
 	return o.tickCount > 0 && time.Since(o.tickTime) > outageTimeout
 }
 
+// isSilent includes a member that answers only heartbeats. They have their own connection, and pass a path that loses large packets.
 func (o *raftObserver) isSilent(memberID uint64) bool {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	return o.tickCount-o.messageTicks[memberID] > isolationTickCount
+	appendTick, isPending := o.appendTicks[memberID]
+	return o.tickCount-o.messageTicks[memberID] > isolationTickCount || isPending && o.tickCount-appendTick > isolationTickCount
 }
 
 func (o *raftObserver) hasRecentRequest(memberID uint64) bool {

@@ -47,10 +47,32 @@ func (inertNode) Step(context.Context, *raftpb.Message) error { return nil }
 
 func TestOwnPauseDoesNotCountAsSilenceOfLeader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		observer := &raftObserver{Node: inertNode{}, ticker: time.NewTicker(heartbeatInterval), messageTicks: map[uint64]int{}}
+		observer := newRaftObserver(inertNode{}, time.NewTicker(heartbeatInterval))
 		require.NoError(t, observer.Step(t.Context(), &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum()}))
 		time.Sleep(time.Minute)
 		observer.Tick()
 		require.Equal(t, heartbeatInterval, observer.getLeaderSilence())
 	})
+}
+
+func TestMemberThatAnswersOnlyHeartbeatsIsSilent(t *testing.T) {
+	const follower = uint64(2)
+	observer := newRaftObserver(inertNode{}, time.NewTicker(heartbeatInterval))
+	transport := haltFilter{&recordingTransport{}, observer}
+	exchangeMessages := func(tickCount int, sent, received raftpb.MessageType) {
+		for range tickCount {
+			transport.Send([]*raftpb.Message{{Type: &sent, To: new(follower)}})
+			require.NoError(t, observer.Step(t.Context(), &raftpb.Message{Type: &received, From: new(follower)}))
+			observer.Tick()
+		}
+	}
+	for _, answer := range []raftpb.MessageType{raftpb.MsgAppResp, raftpb.MsgVoteResp} {
+		exchangeMessages(2*isolationTickCount, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp)
+		exchangeMessages(isolationTickCount, raftpb.MsgApp, raftpb.MsgHeartbeatResp)
+		require.False(t, observer.isSilent(follower))
+		exchangeMessages(1, raftpb.MsgApp, raftpb.MsgHeartbeatResp)
+		require.True(t, observer.isSilent(follower))
+		exchangeMessages(1, raftpb.MsgHeartbeat, answer)
+		require.False(t, observer.isSilent(follower), "after %v", answer)
+	}
 }

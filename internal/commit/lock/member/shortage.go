@@ -55,6 +55,7 @@ type haltFilter struct {
 
 func (f haltFilter) Send(messages []*raftpb.Message) {
 	if !f.raftNode.isHalted.Load() {
+		f.raftNode.recordAppends(messages)
 		f.Transporter.Send(messages)
 	}
 }
