@@ -69,6 +69,21 @@ func TestSequencerWhoseLargePacketsAreLostIsReplaced(t *testing.T) {
 	w.expectRecovery()
 }
 
+func TestTakeoverAbandonsATailWhoseLargePacketsAreLost(t *testing.T) {
+	t.Parallel()
+	const jumboFrameBytes = 9000
+	w, a, _, _ := startSchedule(t, 3)
+	held := w.holdMessages(func(m message) bool {
+		isLarge := len(getPayload(m.request)) > 0 || proto.Size(m.request) >= jumboFrameBytes || m.request.GetReadTail() != nil
+		return isLarge && (m.from == a) != (m.to == a)
+	})
+	a.submitNew()
+	w.expectSuccessorWithin(2500*time.Millisecond, a)
+	w.expect(slices.ContainsFunc(*held, func(m message) bool { return m.to == a && m.request.GetReadTail() != nil }), "a read of the tail that only A holds")
+	w.expectReceipts(3)
+	w.expectRecovery()
+}
+
 func TestStallOfAllDisksChangesNoRole(t *testing.T) {
 	t.Parallel()
 	w, a, _, _ := startSchedule(t, 4)

@@ -28,7 +28,7 @@ type peer struct {
 	pendingDuration time.Duration
 	// silenceDuration also includes the polls that have failed since the last success.
 	silenceDuration time.Duration
-	// needsPadding is set from an overdue write until the next successful poll that had padding.
+	// needsPadding is set from an overdue write to or copy from the node, until the next successful poll that had padding.
 	needsPadding bool
 	// roundTrip is the duration of the last successful poll, and minRoundTrip that of the shortest to its boot.
 	roundTrip, minRoundTrip time.Duration

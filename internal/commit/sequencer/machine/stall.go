@@ -39,6 +39,9 @@ func (s *shard) refreshStalls() {
 		}
 		if now.Sub(f.pendingTime) >= s.machine.extendTimeout(appendStallTimeout) {
 			s.machine.peers[f.name].needsPadding = true
+			if f.pendingPull != nil && f.source != nil {
+				s.machine.peers[f.source.name].needsPadding = true
+			}
 		}
 		if now.Sub(s.term.committer.lastBatchTime) < 2*idleInterval {
 			s.stalls[f.name] = stall{f.bootID, s.stalls[f.name].duration + pollInterval, now}
