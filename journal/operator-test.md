@@ -90,3 +90,20 @@ These remain as they were:
 | Metadata and ranges | `TestShardLifecycle`, `TestMetadataStatesTheReplicatedSettings`, `TestForbiddenRangesCauseWarnings` |
 | Names tiles; status 403 | `TestCommonNameInEveryStringType`, `TestStatus403IsValidOnlyForPermanentFreeze` |
 | Encrypted and compromised keys | `TestKeysAreEncryptedAndReplaced`, `TestSunlightKeyIsEncryptedForEachRecipient` |
+
+## A repetition with the synchronous mirror
+
+Five nodes and the generated HAProxy configuration ran in network namespaces with the manual's addresses, with TLS and versitygw. Scripts replaced `ssh` and `systemctl`.
+These procedures worked as printed: deployment, adding and retiring a shard, a power cut with two dead hosts, a restore of every directory, a replaced host, the loss of every machine,
+and a detachment followed by a new bucket. `verify-history` passed for the 4,795 receipts. The asynchronous mode's `recover` and read-only rebuild worked too, and their receipts were not verified.
+
+The upgrade from f6fdc95 ran once in each mode, with all processes on two contended cores. Every submission got a receipt. The longest write gap was 0.15 s in asynchronous mode,
+and 1.85 s in the default mode with six nodes, which exceeds the 1.5 s of P4; its cause was not examined.
+
+| Fault | Fix |
+|---|---|
+| [`apply` installed a mistyped S3 secret](bug-apply-installs-rejected-credentials.md), which stopped the log. | It tests the credentials first. |
+| `cat chain.pem key.pem` gave HAProxy an invalid file if the chain lacked its last line end. | The manual uses `awk 1`. |
+| A cluster file in UTF-16 was refused. | `TestUTF16FileIsDecoded` |
+| Tabs, an empty file, the wrong kind of file, missing arguments and a `--url` with a shard's name got unclear errors. | `TestCommonMistakesAreExplained`, `TestWrongArgumentsAreExplained` |
+| `status --help` omitted four advisory findings. | It lists them. |
