@@ -155,6 +155,8 @@ func testRollingUpgrade(t *testing.T, previousBinary string, hasMirror bool) {
 		require.NoError(t, node.Start())
 		runProgram(t, dev.Supervisor.DataDirectory, binary, "node", "wait", node.Name, "--operator", "config/operator")
 		waitForMetrics(t, dev.Cluster, node, `tilelog_build_info{.*version="`+regexp.QuoteMeta(version)+`"} 1`)
+		// An interrupted upgrade is repeated, and begins with this command.
+		runProgram(t, dev.Supervisor.DataDirectory, binary, "status", "--wait", "1m", "--operator", "config/operator")
 	}
 
 	for _, log := range dev.Target.Logs {

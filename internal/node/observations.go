@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"time"
 
+	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
 	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
@@ -51,6 +52,7 @@ func (n *node) describeShards(c *components) (descriptions []operatorpb.ShardDes
 			statuses[status.Name] = status
 		}
 	}
+	hasOutdatedNodes := len(topology.ListOutdatedNodes(c.registry.Nodes())) > 0
 	for _, name := range file.ShardNames() {
 		description := operatorpb.ShardDescription{Name: name, TakeoverError: statuses[name].Problem, TakeoverReason: statuses[name].Reason, LacksClockAgreement: statuses[name].LacksClockAgreement}
 		description.MirrorStatus = convertMirrorStatus(statuses[name])
@@ -59,6 +61,9 @@ func (n *node) describeShards(c *components) (descriptions []operatorpb.ShardDes
 			replica := c.replicas.Get(name)
 			head, proposed := replica.Head(), proposals[name]
 			proposed.Revision = head.Settings.Revision // Equal settings can have different revisions.
+			if hasOutdatedNodes {
+				proposed.WaitsForMirror = head.Settings.WaitsForMirror // A sequencer of an earlier release drops this field.
+			}
 			description.HasDifferentSettings = replica.IsFollowing() && head.Settings.Exists() && proposed != head.Settings
 			description.HeadTimestamp, description.WriteSet, description.NextWriteSet = head.Timestamp, head.Membership.Current, head.Membership.Next
 			description.MirrorMode = head.Mirror.Mode
