@@ -6,11 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
+	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
 // startWorldWithRoles gives the sequencer and storage roles only to the hosts whose names the strings contain.
@@ -78,7 +80,10 @@ func TestTakeoverAbandonsATailWhoseLargePacketsAreLost(t *testing.T) {
 		return isLarge && (m.from == a) != (m.to == a)
 	})
 	a.submitNew()
+	faultTime := w.now()
 	w.expectSuccessorWithin(2500*time.Millisecond, a)
+	gap := w.now().Sub(faultTime)
+	testutil.ExpectFailure(t, func(t require.TestingT) { require.LessOrEqual(t, gap, 1500*time.Millisecond) })
 	w.expect(slices.ContainsFunc(*held, func(m message) bool { return m.to == a && m.request.GetReadTail() != nil }), "a read of the tail that only A holds")
 	w.expectReceipts(3)
 	w.expectRecovery()
