@@ -66,7 +66,11 @@ func TestIdleSynchronousShardWritesLittleAndKeepsItsCosignature(t *testing.T) {
 		testutil.Must(cluster.FetchBody(t.Context(), sequencer.GetShardURL("checkpoint.witnessed")))
 	}
 	after := proxy.GetCounts()
-	for object, maxCount := range map[string]int64{"checkpoint": 2, "mirror/ring": 2, "mirror/generation": 0, "tile": 0, "tile/data": 0} {
+	// A ring object is sent twice if its PUT takes 100 ms. That includes the object before the first checkpoint.
+	ringClass := s3.RequestClass{Method: http.MethodPut, Object: "mirror/ring"}
+	hedgeCount := after[ringClass].RepeatedRequests - before[ringClass].RepeatedRequests
+	require.LessOrEqual(t, hedgeCount, int64(3))
+	for object, maxCount := range map[string]int64{"checkpoint": 2, "mirror/ring": 2 + hedgeCount, "mirror/generation": 0, "tile": 0, "tile/data": 0} {
 		class := s3.RequestClass{Method: http.MethodPut, Object: object}
 		require.LessOrEqual(t, after[class].Requests-before[class].Requests, maxCount, object)
 	}

@@ -54,6 +54,7 @@ All removed lines of the 72 test files that changed since 24edf86 were read.
 | Retirement with a removed or a deviating mirror | Both now run in both modes. A synchronous shard needs `mirror detach` first, and `--without-mirror` does not replace that. |
 | Nine other tests that were set to asynchronous | Their subject is a halt or a generation that the synchronous mode replaces, or a bucket that never answers. `TestForkFoundWhileServingHaltsEveryNode` needs a cluster that starts without its mirror. |
 | `TestIncompleteBucketDoesNotWait` lost "a stale size does not waive R7". | That was the only guard against 1. The new test has it, in the package that now decides. |
+| `TestIdleSynchronousShardWritesLittleAndKeepsItsCosignature` | It failed once on shared cores, with 3 PUTs for 2 objects. A PUT is hedged after 100 ms, so it depended on the machine's speed; a latency of 250 ms gave 4. It now limits the objects as before, and the repetitions separately. |
 | HAProxy's limits, the health deadline, `apply`'s restarts, the relay's hedging, the example configuration | They follow a changed constant, behavior or file, with the same assertions. |
 
 ## The model

@@ -52,7 +52,11 @@ func (c Conditions) computeLatency(normalValue float64) time.Duration {
 type RequestClass struct{ Method, Object string }
 
 // Count sums requests, refused ones included, and the bytes of their bodies.
-type Count struct{ Requests, ThrottledRequests, Bytes int64 }
+type Count struct {
+	Requests, ThrottledRequests, Bytes int64
+	// RepeatedRequests are the PUTs with the same If-Match as the last one of their key.
+	RepeatedRequests int64
+}
 
 // Counts holds the requests since the proxy's start.
 type Counts map[RequestClass]Count
@@ -61,7 +65,7 @@ type Counts map[RequestClass]Count
 func (counts Counts) SumMethod(method string) (total Count) {
 	for class, count := range counts {
 		if class.Method == method {
-			total = Count{total.Requests + count.Requests, total.ThrottledRequests + count.ThrottledRequests, total.Bytes + count.Bytes}
+			total = Count{total.Requests + count.Requests, total.ThrottledRequests + count.ThrottledRequests, total.Bytes + count.Bytes, total.RepeatedRequests + count.RepeatedRequests}
 		}
 	}
 	return total
@@ -102,11 +106,13 @@ type Proxy struct {
 	// writeTimes holds the last forwarded PUT of each key. Entries expire at nextPurge.
 	writeTimes map[string]time.Time
 	nextPurge  time.Time
+	// expectedTags has the last If-Match of each key.
+	expectedTags map[string]string
 }
 
 // NewProxy returns a proxy for server, which is a MemoryServer or the result of NewForwarder.
 func NewProxy(server http.Handler, conditions Conditions) *Proxy {
-	return &Proxy{server: server, conditions: conditions, counts: Counts{}, writeTimes: map[string]time.Time{}}
+	return &Proxy{server: server, conditions: conditions, counts: Counts{}, writeTimes: map[string]time.Time{}, expectedTags: map[string]string{}}
 }
 
 // NewForwarder sends each request to the server at endpoint. It keeps the Host header, which the signature covers.
@@ -154,7 +160,7 @@ func (p *Proxy) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 		return
 	}
 	class := classifyRequest(request)
-	conditions := p.countRequest(class, len(body))
+	conditions := p.countRequest(class, request, len(body))
 	delay := conditions.computeLatency(rand.NormFloat64()) / 2
 	time.Sleep(delay)
 	response = &delayedResponse{ResponseWriter: response, delay: delay}
@@ -172,12 +178,18 @@ func (p *Proxy) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 	}
 }
 
-func (p *Proxy) countRequest(class RequestClass, bodyBytes int) Conditions {
+func (p *Proxy) countRequest(class RequestClass, request *http.Request, bodyBytes int) Conditions {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	count := p.counts[class]
 	count.Requests++
 	count.Bytes += int64(bodyBytes)
+	if tag := request.Header.Get("If-Match"); tag != "" && request.Method == http.MethodPut {
+		if p.expectedTags[request.URL.Path] == tag {
+			count.RepeatedRequests++
+		}
+		p.expectedTags[request.URL.Path] = tag
+	}
 	p.counts[class] = count
 	return p.conditions
 }

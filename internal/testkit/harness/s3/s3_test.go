@@ -46,7 +46,11 @@ func TestProxyLimitsWritesAndCountsRequests(t *testing.T) {
 		require.Equal(t, http.StatusServiceUnavailable, sendRequest(proxy, http.MethodGet, "checkpoint", "").Code)
 		proxy.SetDown(false)
 		require.Equal(t, "d", sendRequest(proxy, http.MethodGet, "checkpoint", "").Body.String())
-		require.Equal(t, Counts{{"PUT", "checkpoint"}: {3, 1, 3}, {"PUT", "tile/data"}: {1, 0, 2}, {"GET", "checkpoint"}: {2, 0, 0}}, proxy.GetCounts())
+		require.Equal(t, Counts{{"PUT", "checkpoint"}: {3, 1, 3, 0}, {"PUT", "tile/data"}: {1, 0, 2, 0}, {"GET", "checkpoint"}: {2, 0, 0, 0}}, proxy.GetCounts())
+		for _, tag := range []string{"a", "a", "b"} {
+			sendRequest(proxy, http.MethodPut, "checkpoint", "e", "If-Match", tag)
+		}
+		require.EqualValues(t, 1, proxy.GetCounts().SumMethod(http.MethodPut).RepeatedRequests)
 	})
 }
 
