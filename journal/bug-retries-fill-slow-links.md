@@ -22,3 +22,13 @@ lengthened recovery from 18, 14 and 14 s to 20, 23 and 26 s. These runs predate 
 **Tests.** `TestRetriesThatFillALinkAreThrottledWithoutACommit` passes. `TestRetriesThatFillALinkWithoutLateRequestsAreThrottled` is an expected failure, on a model of the link.
 
 **Later.** [Packet loss is now the trigger](connections.md#a-full-link), and the second test passes on a model with loss. On a real link, service is still not normal within 32 s.
+
+**A test on a real link.** Three nodes and the client shared a loopback device of 20 Mbit/s with a buffer of 50 ms, at 200/s, and two nodes were paused for 14 s. In the 40 s after that, one run each:
+
+| Client | Receipts per second |
+|---|---|
+| It retries for 60 s | 31 on average, mostly in two bursts |
+| 20 instances that abandon a submission after 2 s, as a CA's do | About 200 from the second second on |
+
+`TestReceiptsResumeAfterRetriesHaveFilledTheLink` is the expected failure. It requires half the rate in each of 8 seconds after the stall. In ten runs, the worst second had at most 2 receipts. With 2 Gbit/s it met the requirement.
+A first version compared the sum of 5 seconds with 900, but the bursts moved that between 29 and 635, which left too little margin.
