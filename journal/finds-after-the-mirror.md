@@ -1,7 +1,7 @@
 # The earlier bugs' scripts after the synchronous mirror
 
 Since [the last run](finds-after-write-path.md), flow control was redesigned, commits wait for the mirror by default, and shards load without a restart.
-The 95 scripts of earlier bugs and the 9 of public reports ran again. **None showed a fork, a loss or a wrong answer. They showed two regressions, and two older causes of outages. All four are fixed.**
+The 95 scripts of earlier bugs and the 9 of public reports ran again. **None showed a fork, a loss or a wrong answer. They showed three regressions, and two older causes of outages. All five are fixed.**
 
 Method: the 95 unchanged scripts ran once on 9ee9f25, three at a time with one core each, partly beside compilers. The machine's load average was 15 to 90 on 32 cores, and steal was not recorded.
 Times are therefore no benchmark. 77 passed, against 86 before. Of the reports, only `mirror-lacks-metadata` ran on that commit; the others ran after the first two fixes.
@@ -12,6 +12,7 @@ Times are therefore no benchmark. 77 passed, against 86 before. Of the reports, 
 |---|---|---|---|
 | `connectors/rolling-restart-refuses-clients` | 6 of 15,609 requests got 503. | [A regression](bug-restarted-node-refuses-reads.md): the startup hold was deleted. | 0 of 15,090 |
 | `mirror-lacks-metadata`, and two other reports with its mock | `shard create` failed after 30 s. | A regression: [listings without tags](#listings-without-tags). | They pass with that mock. |
+| `storage/unsealed_segment_presumed_lost` | It passed, but the node served after 7 s instead of 1 s. | [A regression](bug-restart-reads-disk-per-key.md): one disk read for each unsealed key. | 1 s |
 | `commit/stalled-appends-no-failover` | A write gap of 38 s | [Two older causes](bug-stalled-appends-no-failover.md#two-remaining-causes), which show in about half of the runs | 0.9 to 2.1 s in 15 runs |
 
 The first guess for the last row was a regression, because five earlier runs had passed. Alternating runs with f6fdc95 refuted it.
@@ -61,4 +62,3 @@ Each passes in a scratch copy that tests the same promise. Every script with a m
   The monitor compares a node with its peers, so a delay that all share can hide the loss; that explanation was not tested.
 - The rolling restart also failed once after its fix, with 897 of 26,706 requests, while the simulation's tests shared its core. The 12 most frequent kinds, 886 requests, were all submissions, mostly refused as overload.
 - `history/one_way_failover_slow` and the three reports that failed last time now pass. The slowest reader of `get-entries` got 8,115 entries/s while the log grew by 2,334/s.
-- In `storage/unsealed_segment_presumed_lost`, the restarted node served after 7 s in both runs, against 1 s last time. The cause was not examined.

@@ -78,7 +78,14 @@ func checkSamples(store *keystore.Store, samples []segment.IndexedKey) error {
 	for i, sample := range samples {
 		keys[i] = sample.Key
 	}
-	matches, watermarks, err := store.LookupInBackground(keys)
+	lookUpKeys := store.LookupInBackground
+	if len(keys) > 1 {
+		// The keys of a tail share the pages of the newest runs, which would otherwise be read again for each key.
+		lookUpKeys = func(keys []ct.DedupKey) ([]keystore.Match, keystore.Watermarks, error) {
+			return store.Lookup(keystore.AllPartitions, keys)
+		}
+	}
+	matches, watermarks, err := lookUpKeys(keys)
 	if err != nil {
 		return err
 	}

@@ -2,13 +2,17 @@ package dedup
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"navarretrust.example/tilelog/internal/base/vfs"
 	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/storage"
@@ -129,4 +133,36 @@ func TestIndexWithForeignKeysBeforeOwnKeysAnswersNoMiss(t *testing.T) {
 		isMissed = hasFalseMiss(t, node, foreignIndex)
 	}
 	testutil.ExpectFailure(t, func(t require.TestingT) { require.False(t, isMissed) })
+}
+
+// openCountingFS counts the reads that bypass the page cache, because each of them opens its file.
+type openCountingFS struct {
+	vfs.FS
+	openCount atomic.Int64
+}
+
+func (f *openCountingFS) Open(name string) (vfs.File, error) {
+	f.openCount.Add(1)
+	return f.FS.Open(name)
+}
+
+func TestComparisonOfATailDoesNotReadTheDiskForEachKey(t *testing.T) {
+	samples, entries := make([]segment.IndexedKey, preferredTailKeys), make([]ct.KeyRecord, preferredTailKeys)
+	for i := range samples {
+		digest := sha256.Sum256(fmt.Append(nil, i))
+		copy(entries[i].Key[:], digest[:])
+		samples[i] = segment.IndexedKey{Key: entries[i].Key, Index: ct.LeafIndex(i)}
+	}
+	filesystem := &openCountingFS{FS: vfs.Default}
+	options := keystore.Options{Directory: t.TempDir(), FS: filesystem, FileCache: keystore.NewFileCache(2 * keystore.PartitionCount)}
+	store := testutil.Must(keystore.Open(options))
+	require.NoError(t, errors.Join(store.Append(keystore.AllPartitions, 0, entries), store.Close()))
+	store = testutil.Must(keystore.Open(options))
+	defer store.Close()
+	require.EqualValues(t, len(entries), store.Watermarks()[0])
+
+	filesystem.openCount.Store(0)
+	require.NoError(t, checkSamples(store, samples))
+	require.NoError(t, store.Health().Err())
+	require.Less(t, filesystem.openCount.Load(), int64(len(samples)/4))
 }
