@@ -34,8 +34,10 @@ type Commit struct {
 type window struct {
 	inFlightCount int
 	// size applies until limitEndTime.
-	size            float64
-	limitEndTime    time.Time
+	size         float64
+	limitEndTime time.Time
+	// resetTime is when size was last set to the entries in flight.
+	resetTime       time.Time
 	expectedLatency time.Duration
 	outage          outageTracker
 }
@@ -78,8 +80,9 @@ func (w *window) recordCommit(now time.Time, commit Commit) {
 	}
 	isLimited := now.Before(w.limitEndTime)
 	if excess > 0 {
-		if usedSize := float64(w.inFlightCount + sizeSlack); !isLimited || usedSize < w.size {
-			w.size = usedSize
+		// The calls of one backlog end together, so the entries in flight then say nothing about the size that it needs.
+		if usedSize := float64(w.inFlightCount + sizeSlack); !isLimited || usedSize < w.size && now.Sub(w.resetTime) > commit.Latency {
+			w.size, w.resetTime = usedSize, now
 		}
 		w.limitEndTime = now.Add(limitLifetime)
 	} else if !isLimited {

@@ -2,6 +2,7 @@ package submit
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -80,6 +81,17 @@ func TestOutageCostsNothingAfterItsEnd(t *testing.T) {
 		t.Logf("%+v: %.2f s lost", test, lostSeconds)
 		assert.Less(t, lostSeconds, 0.01, "%+v", test)
 	}
+}
+
+func TestDrainedBacklogLeavesRoomForTheUsualLoad(t *testing.T) {
+	scenario := newWorstDay(12)
+	scenario.path.latency, scenario.path.capacity = 350*time.Millisecond, 30000
+	// A load balancer sends a burst, and then sheds load until the burst has been answered.
+	scenario.streams = slices.Concat(newIssuanceStreams(newInterval(0, 4), worstDayRate),
+		newIssuanceStreams(newInterval(4, 4.25), 5*worstDayRate), newIssuanceStreams(newInterval(5.5, 12), worstDayRate))
+	lostSeconds := runLoadModel(t, scenario).summarize(newInterval(5.5, 12)).lostSeconds
+	t.Logf("%.2f s lost", lostSeconds)
+	require.Less(t, lostSeconds, 0.01)
 }
 
 func TestOverloadedCommitPathStaysAtCapacity(t *testing.T) {
