@@ -12,9 +12,21 @@ The balancers' request logs and the nodes' logs showed four faults, none of whic
 
 The changes were measured together, and with [that of the window](outages-and-the-window.md), because a run needs twelve machines.
 
+## Shedding began too early
+
+The second run on machines still lost 0.8 to 1.2 s in a failover. A bucket with a latency of 180 ms reproduced that on one machine at 4,500/s. HAProxy's log then showed 4,137 refusals between 1.3 and 1.6 s after the fault,
+against 1,128 timeouts. Those requests would have succeeded. The rule shed a flow once half of its last 2 s had no receipt, which a synchronous takeover exceeds. It now looks at 4 s.
+
+| Share lost of the submissions of the second second, one run each | Pause | Site | Crash |
+|---|---|---|---|
+| 2 s | 20% | Not recorded | 3% (with the long attempt below) |
+| 4 s | 0% | 2% | 11%, without any shedding |
+
+A stall of 5 s lost 6.04 s before and 6.26 s after, in one run each at 3,000/s. The write gaps differed from run to run, between 1.2 and 1.8 s, and matter more than this rule.
+
 ## Not kept
 
 - **A second retry** would also save the requests that were in flight on a crashed node, about 0.07 s. A request to stalled nodes would then get its 503 after 2.7 s, when its client has gone.
-- **One attempt of 1.9 s** loses everything that goes to a frozen node: by calculation 0.15 s for one node, and 0.3 s for a site.
+- **One attempt of 1.9 s** avoids the duplicates of a retry, and `tcp-ut` still finds a silent host. It loses everything that goes to a frozen process. With the slow bucket, a crash, a lost site and a pause cost 0.27, 0.22 and 0.86 s, against 0.27, 0.48 and 0.77 s with two attempts, which is within the noise of the gaps.
 - **`roundrobin`** does not favor a node that refuses quickly. It also keeps sending to a frozen one, and the fast refusals were the window's fault.
 - **A looser check** was the first idea. Any timeout that survives the handshake queue leaves a frozen node in rotation beyond the first retry.

@@ -30,4 +30,14 @@ An outage counts only if the window had no limit in the 2 s before it. An overlo
 | All nodes are paused for 1.5 s | 0.95 | 0 |
 | For 5 s | 1.31 | 0 |
 
-The model's five overloads gave the same figures as before. On real processes this change was measured only together with [those of the balancer](balancer-in-a-failover.md).
+## A backlog that drains
+
+The second run on machines showed a related fault. A successor's backlog has a real queue delay, and with a synchronous mirror its calls end in bursts. Each of them set the size to the entries still in flight,
+so the size followed the backlog down to nothing, and the successor refused 25,000 submissions after it had caught up. The size is now set that way at most once per round trip.
+In the model, a burst followed by a pause of 1.25 s cost 0.89 s afterwards, and now costs nothing.
+
+A node also refused all of its held requests once the sequencer had been missing for 1.5 s, even those that had just arrived. Now only new calls are refused. That change was not measured alone.
+
+## Checks
+
+The model's five overloads gave the same figures as before, within 1%. On real processes these changes were measured only together with [those of the balancer](balancer-in-a-failover.md).

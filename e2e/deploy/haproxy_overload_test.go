@@ -17,7 +17,7 @@ import (
 const smallFlowCount = 16
 
 // deterministicEdits make the counts independent of the machine's speed and of concurrent threads.
-var deterministicEdits = []string{"(10s)", "(1h)", "(2s)", "(1h)", "(500ms)", "(1h)", "expire 10s", "expire 1h", "900ms", "1m", "\nglobal\n", "\nglobal\n    nbthread 1\n"}
+var deterministicEdits = []string{"(10s)", "(1h)", "(4s)", "(1h)", "(500ms)", "(1h)", "expire 10s", "expire 1h", "900ms", "1m", "\nglobal\n", "\nglobal\n    nbthread 1\n"}
 
 const burstSize = 40
 

@@ -60,7 +60,7 @@ const (
 	probeTimeout           = 2 * time.Second
 	probeRetryDelay        = 20 * time.Millisecond
 	// A shard whose probes have failed for longer than maxFailoverDuration is in an outage.
-	// A call then waits only for one probe, and at most for outageProbeTimeout.
+	// A new call then waits only for one probe, and at most for outageProbeTimeout.
 	maxFailoverDuration = 1500 * time.Millisecond
 	outageProbeTimeout  = 250 * time.Millisecond
 )
@@ -168,6 +168,8 @@ func (c *Client) IsInOutage(shard ct.ShardName) bool {
 // request. All callers share those probes, so an outage causes no retransmissions.
 func (c *Client) awaitSequencer(ctx context.Context, shard ct.ShardName) (topology.NodeName, error) {
 	var probeErr error
+	// A call that began before the outage keeps waiting: a slow takeover may still end in time for it.
+	isInOutage := c.IsInOutage(shard)
 	for !errors.Is(probeErr, writeset.ErrNotCreated) {
 		c.mutex.Lock()
 		target := c.sequencers[shard]
@@ -176,7 +178,7 @@ func (c *Client) awaitSequencer(ctx context.Context, shard ct.ShardName) (topolo
 			return target, nil
 		}
 		var timeout <-chan time.Time
-		if c.IsInOutage(shard) {
+		if isInOutage {
 			if probeErr != nil {
 				return "", fmt.Errorf("%w: %w", errOutage, probeErr)
 			}
