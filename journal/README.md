@@ -25,6 +25,7 @@ This index leads to the main decisions. The files `bug-*.md` each describe one b
 | Why do all shards commit together? | [rounds](rounds.md), [shared-journal](shared-journal.md), [compressed-blocks](compressed-blocks.md) |
 | What happens under overload? | [admission](admission.md), [handshake-admission](handshake-admission.md), [connections](connections.md) |
 | How are failed and slow nodes found and replaced? | [failure-detection](failure-detection.md), [failover-at-the-peak](failover-at-the-peak.md), [peer-monitor](peer-monitor.md) |
+| What limits twenty machines, and five? | [write-path-on-machines](write-path-on-machines.md), [hundred-thousand](hundred-thousand.md) |
 | How does a member catch up? | [pulled-catch-up](pulled-catch-up.md) |
 | Why does the sequencer send each entry to every member itself? | [striped-appends](striped-appends.md) |
 

@@ -46,8 +46,50 @@ Without an overload they stayed below it, at 529 to 652 MiB. The heap follows th
 
 | Change | Gain by itself |
 |---|---|
-| The monitor counts the kernel's time as a node's own load, up to the process's CPU time. Linux charges interrupts and packet processing to no process. | The sequencer's process had 41% of its machine, below the threshold of a half, and its machine 34% of kernel time. No handover in three runs, against three of the four earlier steps that overloaded. Each reading of `/proc/stat` costs 0.3 ms on 32 cores, twice a second. |
+| The monitor counts the kernel's time as a node's own load, up to the process's CPU time. Linux charges interrupts and packet processing to no process. | The sequencer's process had 33 to 47% of its machine, below the threshold of a half, and the machine 31 to 35% of kernel time. None of six runs at 100,000/s had a handover; both earlier ones had one, on other hosts. Each reading of `/proc/stat` costs 0.3 ms on 32 cores, twice a second. |
 | `block.Scan` and the index's merges allocate their buffers once. | `commitbench` at 100,000/s, two alternating pairs: a member allocates 1,530 to 1,860 bytes per entry instead of 2,060 to 2,320. The CPU time did not change beyond the noise. |
 | A member reads a link's tile into a reused buffer. That was a third of its allocations. | `BenchmarkRemoteTile/uncompressed/link` on one core, three alternating pairs: 449, 410 and 470 µs instead of 514, 494 and 528. |
-| A reader asks a second relay before the members, and skips a demoted relay for the next. | See the profile below. |
-| The exponent of the commit path's weight is a fifth of the submit nodes, and at least 1.5. Twenty nodes can take the traffic of four; three cannot. | See the members' receipts below. |
+| A reader asks a second relay before the members, and skips a demoted relay for the next. | Not separated from the next row. |
+| The exponent of the commit path's weight is a fifth of the submit nodes, and at least 1.5. Twenty nodes can take the traffic of four; three cannot. | A member serves 400 to 750 receipts a second instead of 1,200 to 3,500, and the sequencer 280 to 420 instead of 2,600 to 4,000. With the previous row, a member's process takes 1.3 to 1.6 cores with monitors, as it did without them before. |
+
+## Where the time goes
+
+These runs had all changes, on a064b20, other hosts, eight clients of 6 cores, 4 tailing monitors, a warm-up of 30 s, and 60 s at 100,000/s. The bucket was simulated, with a median of 100 ms and a p99 of 400.
+
+| | First run | With one client machine replaced | The same with a synchronous mirror |
+|---|---|---|---|
+| Served per second | 93,245 | **99,993** | **40,268** |
+| Limit for 80 cores at 79 µs | 1,013,000 | 1,013,000 | 1,013,000 |
+| Receipt p50, p90, p99, ms | 100, 35,695, 60,042 | 115, 209, **352** | 48,184, 86,060, 100,993 |
+| Lost issuance seconds | 7.5 | 0.001 | 59.6 |
+| Clients that fell behind | 1 | 0 | 8 |
+| Verified receipts | 7.2 million; the late client's check timed out | All 8,251,747 | 4.9 million; two clients' checks timed out |
+| CPU µs per receipt | 302 | 308 | 705 |
+| Computing, kernel, on disk, withheld, idle, % | 29, 31, 1, 6, 34 | 32, 32, 1, 5, 29 | 28, 33, 0, 6, 33 |
+| Of the first two, outside the nodes' processes, % | 24 | 26 | 25 |
+| Idle share of the sequencer; of the members, % | 35; 38 to 40 | 32; 31 to 35 | 16; 26 to 35 |
+| Mean receipt on a node, ms | 94 | 119 | 945 |
+| The same on the median, 90% and last machine | 90, 97, 203 | 113, 126, 179 | 946, 1,038, 1,086 |
+| – lookup | 15 | 19 | 37 |
+| – waits for a credit, a batch or a processor | 7 | 9 | 256 |
+| – receiving, parsing, verifying, signing | 4 | 5 | 5 |
+| – the call to the sequencer | 68 | 87 | 646 |
+| – – its mutex, queue, and sequencing | 2, 5, 6 | 2, 5, 8 | 3, 16, 15 |
+| – – append, of which the fsync | 23, 3 | 32, 3 | 115, 4 |
+| – – mirror, swap, and publication | 0, 17, 7 | 0, 17, 10 | 475, 41, 23 |
+| Why the last machine was last | 42% withheld | A slower machine, with 10% withheld | No outlier |
+| Peak memory, MiB | 648 | 720 | 797 |
+
+**The goal for twenty machines is met in one run of two.** In the first, one client used 553 CPU seconds against the others' 120 to 205, sent up to 65 s late, and had all transport errors. The nodes then refused 2 submissions
+a second, and answered 99% within 250 ms. Why that client fell behind is unknown; 6% of its time was withheld. The worst second of the second run had a p99 of 1.3 s.
+
+**With a synchronous mirror, 100,000/s overloads them** from the end of the ramp on. At half a second per receipt, the clients need 50,000 connections, and every client fell behind. The run does not show whether
+the clients or the sequencer, which then sends a fourth copy, were the first cause. [An earlier run](synchronous-mirror-on-machines.md#twenty-small-machines) served 90,000/s for 15 s.
+
+## What stands in the way
+
+1. **A member that falls behind at 100,000/s does not catch up while the load lasts.** In the second diagnostic run, it and its replacement wrote 50 and 36 MB/s, against 120 on a current member. A pull copies 12 MiB
+   in one wave of reads, and its source decompresses and compresses every entry again. A sliding window and stored blocks would be the fix; neither was built. No member fell behind in the later runs.
+2. **A member with 53% withheld was not found late** in the first diagnostic run. The probable cause is that the overload had raised its peers' delays, which are its reference.
+3. **An overload still sustains itself.** The default client repeats a refused submission at once on the next endpoint, whatever its weight, so the nodes refused 2.5 to 8 submissions for each receipt.
+4. **Sealing takes 0.37 cores of each member,** two thirds of it gzip. Building outside the write set would need the WAL's blocks and checksums on another node.
