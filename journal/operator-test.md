@@ -97,8 +97,9 @@ Five nodes and the generated HAProxy configuration ran in network namespaces wit
 These procedures worked as printed: deployment, adding and retiring a shard, a power cut with two dead hosts, a restore of every directory, a replaced host, the loss of every machine,
 and a detachment followed by a new bucket. `verify-history` passed for the 4,795 receipts. The asynchronous mode's `recover` and read-only rebuild worked too, and their receipts were not verified.
 
-The upgrade from f6fdc95 ran once in each mode, with all processes on two contended cores. Every submission got a receipt. The longest write gap was 0.15 s in asynchronous mode,
-and 1.85 s in the default mode with six nodes, which exceeds the 1.5 s of P4; its cause was not examined.
+The upgrade from f6fdc95 ran with all processes on two contended cores, and every submission got a receipt. The longest write gap was 0.15 s in one asynchronous run.
+In the default mode it was 1.85, 1.82, 1.04 and 1.23 s, so two runs exceeded the 1.5 s of P4. In the last three, whose logs were read, that gap was the takeover that enters the mode.
+The creation of the ring's 256 keys is the likely cause, but was not timed.
 
 | Fault | Fix |
 |---|---|
