@@ -60,5 +60,11 @@ Each passes in a scratch copy that tests the same promise. Every script with a m
 - `frontend/certificate-encodings` failed on the known issue of the PSS mask, which has since been fixed.
 - `history/lossy_sequencer_not_replaced` failed once, with 30% refused and no takeover, while other tests shared its one core. In four runs without them, the shard moved after 4 or 5 s, and nothing was refused.
   The monitor compares a node with its peers, so a delay that all share can hide the loss; that explanation was not tested.
-- The rolling restart also failed once after its fix, with 897 of 26,706 requests, while the simulation's tests shared its core. The 12 most frequent kinds, 886 requests, were all submissions, mostly refused as overload.
-- `history/one_way_failover_slow` and the three reports that failed last time now pass. The slowest reader of `get-entries` got 8,115 entries/s while the log grew by 2,334/s.
+- The rolling restart still fails if its one core is shared. Beside other tests, 897 and 578 requests failed, mostly submissions that were refused as overload.
+  Beside one busy loop, 0, 1 and 780 failed, against 35, 3,460 and 42,622 on f6fdc95, so that is no regression. With a core of its own, none failed in three runs.
+- `history/one_way_failover_slow` passed seven of eight runs, with gaps of up to 1.28 s. The other had one of 1.67 s, while a compiler shared its core.
+- The three reports that failed last time now pass. In two runs, the slowest reader of `get-entries` got 8,115 and 3,789 entries/s, while the log grew by 2,334 and 1,193/s.
+
+## Repetitions
+
+The adapted scripts make 125 cases, with both modes and a few variants. On a064b20, 123 passed; the others are the rolling restart with 578 errors and the gap of 1.67 s above.
