@@ -87,7 +87,7 @@ Five one-core lock nodes admit 1,000 nodes in 20 s or more. The pacer follows th
 
 ## What remains
 
-- The goal of 1,000 nodes in 60 s is unmeasured.
+- The goal of 1,000 nodes in 60 s was [met later](thousand-nodes.md#starts).
 - The lock nodes still accept 4.5 connections per node, where one would do. Clients that move to another member after a timeout are the suspected cause.
 - Every starting node connects to each member of the write set, and queries it once per shard.
-- A shared proof of absence asks 32 nodes a second, so 1,000 nodes with an uncreated shard wait for up to a minute.
+- A shared proof of absence asked 32 nodes a second, [until lock nodes omitted that interval](thousand-nodes.md#a-new-clusters-proof-of-absence-took-31-s).
