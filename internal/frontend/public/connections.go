@@ -12,9 +12,10 @@ import (
 )
 
 const (
-	// MaxMemoryBytes bounds the estimated memory of all connections. With TLS it holds about 23,000 that carry submissions.
+	// MaxMemoryBytes bounds the estimated memory of all connections, and separately that of all streams.
+	// With TLS it holds about 23,000 connections that carry submissions.
 	MaxMemoryBytes = 448 << 20
-	// connectionBytes covers a connection's stack and state. Its larger buffers count on top of that.
+	// connectionBytes covers the stack and state of a connection or a stream. Its larger buffers count on top of that.
 	connectionBytes = 16 << 10
 	// maxConnections fill MaxMemoryBytes.
 	maxConnections = MaxMemoryBytes / connectionBytes
@@ -96,7 +97,7 @@ type slot struct {
 	position  *list.Element
 	sequence  uint64
 	isRemoved bool
-	// extraBytes is a connection's memory beyond connectionBytes.
+	// extraBytes is the slot's memory beyond connectionBytes.
 	extraBytes int
 	// stallTimer is set while a download is being sent.
 	stallTimer *time.Timer
@@ -121,18 +122,20 @@ func (l *limiter) addConnection(peer admission.Client, evict func()) *slot {
 	return l.addSlot(&slot{limiter: l, pool: &l.connections, peer: peer, evict: evict})
 }
 
-// addStream is like addConnection, for a stream of the connection s.
-func (s *slot) addStream() *slot {
-	return s.limiter.addSlot(&slot{limiter: s.limiter, pool: &s.limiter.streams, parent: s, peer: s.peer, evict: s.evict})
+// addStream is like addConnection, for a stream of the connection s. headerBytes counts twice, because net/http also retains the decoded path.
+func (s *slot) addStream(headerBytes int) *slot {
+	return s.limiter.addSlot(&slot{limiter: s.limiter, pool: &s.limiter.streams, parent: s, peer: s.peer, evict: s.evict, extraBytes: 2 * headerBytes})
 }
 
 func (l *limiter) addSlot(added *slot) *slot {
 	l.mutex.Lock()
 	added.pool.count++
+	added.pool.extraBytes += added.extraBytes
 	evicted := added.pool.removeExcess()
 	isRefused := added.pool.isOverLimit()
 	if isRefused {
 		added.pool.count--
+		added.pool.extraBytes -= added.extraBytes
 	} else {
 		added.updatePosition(noRequest)
 	}

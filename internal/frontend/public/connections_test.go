@@ -81,16 +81,16 @@ func TestReadsLeaveSlotsToOtherPeersAndToSubmissions(t *testing.T) {
 func TestOnlyAStalledDownloadIsEvicted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		log := newEvictionLog(100, 2)
-		download, other := log.openConnection("download").addStream(), log.openConnection("other")
-		require.True(t, other.addStream().protect(submissionRequest))
+		download, other := log.openConnection("download").addStream(typicalHeaderBytes), log.openConnection("other")
+		require.True(t, other.addStream(typicalHeaderBytes).protect(submissionRequest))
 		for range 10 {
 			download.observeProgress()
 			download.startResponse()
 			time.Sleep(stallTimeout - time.Millisecond)
-			require.Nil(t, other.addStream())
+			require.Nil(t, other.addStream(typicalHeaderBytes))
 		}
 		time.Sleep(2 * time.Millisecond)
-		require.NotNil(t, other.addStream())
+		require.NotNil(t, other.addStream(typicalHeaderBytes))
 		require.Equal(t, []string{"download"}, log.names)
 	})
 }
@@ -105,7 +105,7 @@ func TestRandomOperationsLeakNoSlot(t *testing.T) {
 			added = log.openConnection("abc"[random.IntN(3):])
 		case 1:
 			if chosen.parent == nil {
-				added = chosen.addStream()
+				added = chosen.addStream(typicalHeaderBytes)
 			}
 		case 2:
 			chosen.protect(readRequest + requestKind(random.IntN(2)))

@@ -140,12 +140,12 @@ func (s *Server) serveStream(response http.ResponseWriter, request *http.Request
 		defer connection.readStreamCount.Add(-1)
 		_ = request.Body.Close() // It cannot fail.
 	}
-	stream := connection.client.slot.addStream()
+	headerBytes := measureHeader(request)
+	stream := connection.client.slot.addStream(headerBytes)
 	if stream == nil {
 		panic(http.ErrAbortHandler) // Unlike a response, a reset does not wait for the client.
 	}
 	defer stream.release()
-	isOversized := measureHeader(request) > maxHeaderBytes
 	// A waiting stream retains only what the handlers read.
 	fields := http.Header{fasthttp.HeaderXForwardedFor: request.Header[fasthttp.HeaderXForwardedFor]}
 	for _, name := range read.RequestFields {
@@ -157,7 +157,7 @@ func (s *Server) serveStream(response http.ResponseWriter, request *http.Request
 	writer := &http2Response{ResponseWriter: response, stream: stream, requestBody: request.Body}
 	now := time.Now()
 	timing := admission.Timing{HeaderTime: now, Deadline: now.Add(admission.HoldTimeout)}
-	if isOversized {
+	if headerBytes > maxHeaderBytes {
 		allowAnyOrigin(writer)
 		s.router.refusals.Write(writer, refusal.OtherEndpoint, errHeaderTooLarge)
 	} else {
