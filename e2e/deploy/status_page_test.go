@@ -3,6 +3,7 @@ package deploy
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"net/http/httptest"
@@ -47,12 +48,37 @@ func openPage(t *testing.T, url string) browserPage {
 	return browserPage{t, tab}
 }
 
+func (page browserPage) checkText(selector, pattern string) error {
+	text, err := chromedp.Run(page.tab, chromedp.Evaluate[string](fmt.Sprintf("document.querySelector(%q).innerText", selector)))
+	if err == nil && !regexp.MustCompile(pattern).MatchString(text) {
+		err = fmt.Errorf("%s has the text %q, expected %s", selector, text, pattern)
+	}
+	return err
+}
+
 func (page browserPage) waitForText(selector, pattern string) {
 	page.t.Helper()
+	require.NoError(page.t, harness.WaitUntil(page.tab, func() error { return page.checkText(selector, pattern) }))
+}
+
+// waitForShardRow expects the first shard's current sequencer, which can change during the wait.
+func (page browserPage) waitForShardRow(nodes []*harness.Node, copyCount string) {
+	page.t.Helper()
 	require.NoError(page.t, harness.WaitUntil(page.tab, func() error {
-		text, err := chromedp.Run(page.tab, chromedp.Evaluate[string](fmt.Sprintf("document.querySelector(%q).innerText", selector)))
-		if err == nil && !regexp.MustCompile(pattern).MatchString(text) {
-			err = fmt.Errorf("%s has the text %q, expected %s", selector, text, pattern)
+		return page.checkText("#shards", `^\w+\tactive\t`+findSequencer(page.t, nodes).Name+`\t.*\t`+copyCount+`\t–\t`+copyCount)
+	}))
+}
+
+// moveShards returns once target reports that it is the sequencer of every shard.
+func moveShards(t *testing.T, cluster *harness.Cluster, target *harness.Node) {
+	t.Helper()
+	require.NoError(t, harness.WaitUntil(t.Context(), func() error {
+		status, err := target.ReadStatus(t.Context())
+		for _, shard := range status.Shards {
+			if shard.Sequencer != target.Name {
+				_, moveErr := cluster.RunCommand(t.Context(), "shard", "move", shard.Name, target.Name, "--operator", cluster.GetBundles().OperatorDirectory())
+				err = errors.Join(err, fmt.Errorf("shard %s had the sequencer %q, expected %s", shard.Name, shard.Sequencer, target.Name), moveErr)
+			}
 		}
 		return err
 	}))
@@ -142,7 +168,7 @@ func TestStatusPageShowsFailover(t *testing.T) {
 
 	page := openPage(t, survivors[1].AdminURL)
 	page.waitForText("#health", "^healthy$")
-	page.waitForText("#shards", `^\w+\tactive\t`+sequencer.Name+`\t.*\t3 of 3\t–\t3 of 3`)
+	page.waitForShardRow(cluster.Nodes, "3 of 3")
 	page.waitForText("#nodes", `lock \(leader\)`)
 	page.waitForText("#rate p", `receipts [1-9]`)
 	page.waitForText("#latency p", `p99 \d`)
@@ -151,11 +177,13 @@ func TestStatusPageShowsFailover(t *testing.T) {
 		time.Sleep(screenshotDelay)
 	}
 
+	// A node that was late during Chromium's startup has handed its shards over.
+	moveShards(t, cluster, sequencer)
 	require.NoError(t, harness.KillNodes(sequencer))
 	page.waitForText("#health", "^degraded$")
 	page.waitForText("#nodes", sequencer.Name+`\tdown`)
-	page.waitForText("#failovers", cluster.Target.Logs[0].Name+`, `+cluster.Target.Logs[1].Name+`\t`+sequencer.Name+` → n\d\tmissing heartbeats\t[\d.,]+ ms\t[\d,]{3,} ms`)
-	page.waitForText("#shards", `^\w+\tactive\t`+findSequencer(t, survivors).Name+`\t.*\t2 of 3\t–\t2 of 3`)
+	page.waitForText("#failovers", cluster.Target.Logs[0].Name+`, `+cluster.Target.Logs[1].Name+`\t`+sequencer.Name+` → n\d(, n\d)?\tmissing heartbeats\t[\d.,]+ ms\t[\d,]{3,} ms`)
+	page.waitForShardRow(survivors, "2 of 3")
 	page.waitForText("#rate p", `receipts [1-9]`)
 
 	require.NoError(t, sequencer.Start())
