@@ -43,6 +43,9 @@ var ErrUnreadable = errors.New("the copy marker is unreadable")
 // statFile is unix.Statx, except in tests of other file systems.
 var statFile = unix.Statx
 
+// syncFileSystem is durable.SyncFileSystem, except in tests.
+var syncFileSystem = durable.SyncFileSystem
+
 // Marker is the marker of a directory that this process uses. It is safe for concurrent use.
 type Marker struct {
 	// WasCopied says that the directory was a copy at the time of Open.
@@ -69,7 +72,16 @@ func (s fileState) isOriginal() bool {
 // Open reads the marker of directory. contentName is the subdirectory with the write-ahead logs, which the caller
 // creates only after PrepareLogs: if it exists without a marker, the copy missed the marker.
 // The caller must store a true WasCopied durably before it calls Refresh or Run.
+// Open makes a copy durable, because copying programs do not, and the node will take its files for stored.
 func Open(directory, contentName string) (*Marker, error) {
+	m, err := readMarker(directory, contentName)
+	if err == nil && m.WasCopied {
+		err = syncFileSystem(directory)
+	}
+	return m, err
+}
+
+func readMarker(directory, contentName string) (*Marker, error) {
 	state, err := readState(directory)
 	if err != nil {
 		return nil, err

@@ -7,6 +7,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"navarretrust.example/tilelog/internal/base/durable"
 )
 
 func TestWasCopied(t *testing.T) {
@@ -24,4 +27,20 @@ func TestWasCopied(t *testing.T) {
 	expectCopied("refreshed", errors.Join(err, Refresh(original)), original, false)
 	expectCopied("restored in place", os.WriteFile(markerPath, oldContent, 0o600), original, true)
 	expectCopied("marker missing", os.Remove(markerPath), original, true)
+}
+
+func TestOpenSyncsOnlyACopy(t *testing.T) {
+	original, copied := t.TempDir(), t.TempDir()
+	require.NoError(t, Refresh(original))
+	require.NoError(t, os.CopyFS(copied, os.DirFS(original)))
+	var syncedPaths []string
+	syncFileSystem = func(path string) error {
+		syncedPaths = append(syncedPaths, path)
+		return unix.EIO
+	}
+	t.Cleanup(func() { syncFileSystem = durable.SyncFileSystem })
+	openMarker(t, original)
+	_, err := Open(copied, "wal")
+	require.ErrorIs(t, err, unix.EIO)
+	require.Equal(t, []string{copied}, syncedPaths)
 }
