@@ -49,7 +49,7 @@ Without an overload they stayed below it, at 529 to 652 MiB. The heap follows th
 | The monitor counts the kernel's time as a node's own load, up to the process's CPU time. Linux charges interrupts and packet processing to no process. | The sequencer's process had 33 to 47% of its machine, below the threshold of a half, and the machine 31 to 35% of kernel time. None of six runs at 100,000/s had a handover; both earlier ones had one, on other hosts. Each reading of `/proc/stat` costs 0.3 ms on 32 cores, twice a second. |
 | `block.Scan` and the index's merges allocate their buffers once. | `commitbench` at 100,000/s, two alternating pairs: a member allocates 1,530 to 1,860 bytes per entry instead of 2,060 to 2,320. The CPU time did not change beyond the noise. |
 | A member reads a link's tile into a reused buffer. That was a third of its allocations. | `BenchmarkRemoteTile/uncompressed/link` on one core, three alternating pairs: 449, 410 and 470 µs instead of 514, 494 and 528. |
-| A reader asks a second relay before the members, and skips a demoted relay for the next. | Not separated from the next row. |
+| A reader asks a second relay before the members, and skips a demoted relay for the next. | On five machines at 30,000/s, where the next row changes nothing, the members do 15% of the compression instead of 46%. The two runs had different hosts. |
 | The exponent of the commit path's weight is a fifth of the submit nodes, and at least 1.5. Twenty nodes can take the traffic of four; three cannot. | A member serves 400 to 750 receipts a second instead of 1,200 to 3,500, and the sequencer 280 to 420 instead of 2,600 to 4,000. With the previous row, a member's process takes 1.3 to 1.6 cores with monitors, as it did without them before. |
 
 ## Where the time goes
@@ -85,6 +85,31 @@ a second, and answered 99% within 250 ms. Why that client fell behind is unknown
 
 **With a synchronous mirror, 100,000/s overloads them** from the end of the ramp on. At half a second per receipt, the clients need 50,000 connections, and every client fell behind. The run does not show whether
 the clients or the sequencer, which then sends a fourth copy, were the first cause. [An earlier run](synchronous-mirror-on-machines.md#twenty-small-machines) served 90,000/s for 15 s.
+
+## Five machines
+
+These runs had 3b3d1ec, other hosts, four clients of 8 cores, and the same warm-up, duration and monitors. Every receipt was verified, 8.2 million in all.
+
+| Offered per second | 30,000 | 36,000 | 45,000 |
+|---|---|---|---|
+| Served per second | **29,958** | 34,122 | **19,870** |
+| Limit for 20 cores at 79 µs | 253,000 | 253,000 | 253,000 |
+| Receipt p50, p90, p99, ms | 68, 108, **164** | 129, 616, 6,787 | 31,032, 57,687, 76,328 |
+| Lost issuance seconds | 0 | 2.8 | 59.6 |
+| Clients that fell behind | 0 | 0 | 4 |
+| CPU µs per receipt | 281 | 291 | 512 |
+| Computing, kernel, on disk, withheld, idle, % | 36, 31, 2, 6, 26 | 43, 34, 1, 6, 17 | 40, 38, 1, 8, 13 |
+| Of the first two, outside the nodes' processes, % | 24 | 26 | 27 |
+| Mean receipt on a node; on the median and the last machine, ms | 66; 64, 73 | 177; 149, 237 | 792; 759, 950 |
+| – lookup; waits; the call to the sequencer | 5; 5; 52 | 12; 39; 122 | 30; 339; 415 |
+| – – append, swap, publication | 16, 13, 4 | 42, 34, 10 | 152, 121, 47 |
+| Why the last machine was last | No outlier | More receipts | More receipts |
+| Peak memory, MiB | 593 | 792 | 793 |
+
+**The goal for five machines is missed, for lack of CPU time.** At 30,000/s a receipt takes 281 µs in the nodes and 160 µs in the tunnel and the kernel. At 45,000/s that is 19.8 of 20 cores, of which the hosts withheld 1.2.
+The run at 36,000/s began without a backlog, and ended overloaded. Admission by queue delay did not change that limit, nor the overload's goodput.
+
+In two of five starts of this cluster, a standby took over within a second of the shard's creation, for "missing heartbeats". There was no load yet, and the cause was not examined.
 
 ## What stands in the way
 
