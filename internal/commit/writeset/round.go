@@ -21,8 +21,11 @@ var (
 )
 
 // SelectRoundLink returns the link for a sequencer's request. Reads and the chunks of a
-// catch-up belong to no round, because they would delay other shards.
+// catch-up belong to no round, because they would delay other shards. A poll without shards is a probe of WriteLink.
 func SelectRoundLink(request *protocolpb.Request) (service peer.LinkService, isInRound bool) {
+	if poll := request.GetPoll(); poll != nil && len(poll.Shards) == 0 {
+		return WriteLink, true
+	}
 	if request.GetPoll() != nil || request.GetPublish() != nil || request.GetQuery() != nil {
 		return ControlLink, true
 	}

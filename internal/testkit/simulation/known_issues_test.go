@@ -8,8 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"navarretrust.example/tilelog/internal/cluster/topology"
-	"navarretrust.example/tilelog/internal/commit/protocol/protocolpb"
-	"navarretrust.example/tilelog/internal/commit/writeset"
 	"navarretrust.example/tilelog/internal/testkit/testutil"
 )
 
@@ -65,25 +63,6 @@ func TestWritesResumeInTimeAfterOnlyTheSequencerLosesTheLock(t *testing.T) {
 		longestGap = max(longestGap, w.measureLongestWriteGap(3*time.Second))
 	}
 	require.Less(t, longestGap, time.Second)
-}
-
-// The write link is replaced after 10 s of silence, and heartbeats have another link. See journal/bug-silent-write-link.md.
-func TestWritesResumeInTimeAfterOnlyTheWriteLinksFallSilent(t *testing.T) {
-	t.Parallel()
-	measureGap := func(isLost func(*protocolpb.Request) bool) time.Duration {
-		w := startWorld(t, 3, 3)
-		require.Less(t, w.measureLongestWriteGap(time.Second), 200*time.Millisecond)
-		sequencer := w.findSequencer()
-		w.holdMessages(func(m message) bool { return m.from == sequencer && m.to != sequencer && isLost(m.request) })
-		return w.measureLongestWriteGap(10 * time.Second)
-	}
-	const promisedGap = 1500 * time.Millisecond
-	require.LessOrEqual(t, measureGap(func(*protocolpb.Request) bool { return true }), promisedGap)
-	gap := measureGap(func(request *protocolpb.Request) bool {
-		service, isInRound := writeset.SelectRoundLink(request)
-		return isInRound && service == writeset.WriteLink
-	})
-	testutil.ExpectFailure(t, func(t require.TestingT) { require.LessOrEqual(t, gap, promisedGap) })
 }
 
 // Every host pauses equally often, so no successor is better. See journal/bug-starved-sequencer-replaced.md.

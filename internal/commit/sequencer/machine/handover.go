@@ -44,7 +44,7 @@ func (m *Machine) reviewPlacement() {
 		own := policy.Sequencer{
 			Name: m.Name, ShardCount: max(1, status.ShardCount), IsPinned: s.term.isPinned, IsLeaving: m.isResigning || s.plan.isDraining,
 			HasBrokenLink: s.term.hasBrokenLink(), IsSlow: status.IsSlow, HasWrongClock: status.HasWrongClock && m.isKnownAsImpaired(m.Name),
-			TermAge: m.Environment.Now().Sub(s.term.startTime),
+			HasSilentWriteLinks: s.term.hasSilentWriteLinks(), TermAge: m.Environment.Now().Sub(s.term.startTime),
 		}
 		if handover := policy.SelectHandover(own, s.rankStandbys()); handover.Successor != "" {
 			s.handOver(handover, false)

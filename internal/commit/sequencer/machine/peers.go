@@ -30,6 +30,7 @@ type peer struct {
 	silenceDuration time.Duration
 	// needsPadding is set from an overdue write to or copy from the node, until the next successful poll that had padding.
 	needsPadding bool
+	writeProbe   writeProbe
 	// roundTrip is the duration of the last successful poll, and minRoundTrip that of the shortest to its boot.
 	roundTrip, minRoundTrip time.Duration
 	// answerTime and completionTime are those of the last successful poll and of
@@ -151,6 +152,7 @@ func (m *Machine) pollPeer(name topology.NodeName, shards []*shard) {
 		defer m.advance()
 		now := m.Environment.Now()
 		p.isPolling, p.pendingDuration, p.completionTime = false, 0, now
+		p.writeProbe.recordPoll(err)
 		if err != nil {
 			if p.failureTime.IsZero() {
 				p.failureTime = now

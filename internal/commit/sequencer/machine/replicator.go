@@ -30,7 +30,11 @@ func (r *replicator) callFollower(f *follower, request *protocolpb.Request, call
 
 func (r *replicator) callFollowerWithin(timeout time.Duration, f *follower, request *protocolpb.Request, callback func(*protocolpb.Response, error)) {
 	request.Shard, request.BootId = string(r.signer.Name), uint64(f.bootID)
+	sendTime, usesWriteLink := r.env.Now(), request.GetAppend().GetHead() != nil || request.GetFence() != nil
 	r.env.CallMember(f.name, request, timeout, func(response *protocolpb.Response, err error) {
+		if err == nil && usesWriteLink {
+			r.machine.peers[f.name].writeProbe.recordResponse(r.env.Now().Sub(sendTime))
+		}
 		if r.err != nil {
 			return
 		}

@@ -39,6 +39,7 @@ func (s *shard) refreshStalls() {
 		}
 		if now.Sub(f.pendingTime) >= s.machine.extendTimeout(appendStallTimeout) {
 			s.machine.peers[f.name].needsPadding = true
+			s.machine.probeWriteLink(f.name)
 			if f.pendingPull != nil && f.source != nil {
 				s.machine.peers[f.source.name].needsPadding = true
 			}

@@ -77,7 +77,9 @@ type Sequencer struct {
 	IsPinned  bool
 	IsLeaving bool
 	// HasBrokenLink means that it cannot reach a member that others can.
-	HasBrokenLink         bool
+	HasBrokenLink bool
+	// HasSilentWriteLinks means that its writes reach no majority, although its polls do.
+	HasSilentWriteLinks   bool
 	IsSlow, HasWrongClock bool
 	TermAge               time.Duration
 }
@@ -104,6 +106,8 @@ func SelectHandover(own Sequencer, standbys []Standby) Handover {
 		case standby.Name == own.Name || !standby.IsAvailable:
 		case own.IsLeaving:
 			return Handover{standby.Name, "node is stopping or draining"}
+		case own.HasSilentWriteLinks:
+			return Handover{standby.Name, "the write links to a majority of the members are silent"}
 		case own.HasBrokenLink && !standby.HasBrokenLink:
 			return Handover{standby.Name, "a member that is up is unreachable from this node"}
 		case standby.IsImpaired || !standby.HasReported:
