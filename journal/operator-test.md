@@ -99,7 +99,7 @@ and a detachment followed by a new bucket. `verify-history` passed for the 4,795
 
 The upgrade from f6fdc95 ran with all processes on two contended cores, and every submission got a receipt. The longest write gap was 0.15 s in one asynchronous run.
 In the default mode it was 1.85, 1.82, 1.04 and 1.23 s, so two runs exceeded the 1.5 s of P4. In the last three, whose logs were read, that gap was the takeover that enters the mode.
-The creation of the ring's 256 keys is the likely cause, but was not timed.
+A second search of the ring's 256 keys was part of it, and [now precedes it](synchronous-latency.md#entering-the-mode).
 
 | Fault | Fix |
 |---|---|

@@ -41,6 +41,23 @@ The first guess for the worst cases was a slow PUT, and the hedge did nothing fo
 - If the ring's last object was the hint itself, and had been sent beside its parent, the search lacked that parent. It then read all 256 keys, which took 0.8 s. The window now starts three objects earlier.
 - An early fence sent no heartbeat until it had looked at the lock's answer, which it now did only after the ring's claim. The next standby then superseded it.
 
+## Entering the mode
+
+Upgrades [stopped commits for 1.0 to 1.9 s](operator-test.md). The guess was the creation of the 256 keys, and it was wrong: they were already created while commits continued.
+But the renewal then searched the ring again. A ring without a head gives no hint, so that search read every key, starting with eight at a time.
+
+The serving term now repeats its search after it has created the keys, and the renewal inherits the result. No rule changes. The term notes the boot IDs before the search, and
+a renewal with any other boot searches for itself (T1). To the ring, this is a takeover that was slow between its search and its claim, which fails if the key has changed.
+
+20 seeds, with 200 ms for the generation's GET and PUT:
+
+| Search | Slowest receipt: median, p90, worst |
+|---|---|
+| In the renewal | 1.73, 1.92, 1.96 s |
+| Before it | 0.67, 0.73, 1.13 s |
+
+What remains is the claim, the generation and the first head, which must follow each other. The test is `TestEnteringTheSynchronousModeDelaysNoReceiptPastThePromise`.
+
 ## Large objects
 
 At 24,000/s a receipt took 0.41 s on real processes, so 10,000 connections were always busy, and their answers came in bursts of 4,800. The interval is now 100 ms once 512 KiB wait.

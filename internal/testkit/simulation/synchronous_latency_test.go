@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"navarretrust.example/tilelog/internal/commit/protocol"
 	"navarretrust.example/tilelog/internal/commit/sequencer/machine"
 	"navarretrust.example/tilelog/internal/format/ct"
 	"navarretrust.example/tilelog/internal/frontend/admission"
@@ -16,15 +17,24 @@ const requestInterval = 20 * time.Millisecond
 
 // startWorstDayWorld has five members in three sites, and a bucket with a median of 100 ms and a p99 of 400 ms.
 func startWorstDayWorld(seed uint64) *world {
+	w := newWorstDayWorld(seed)
+	w.createSynchronousShard()
+	w.delayBucket()
+	return w
+}
+
+func newWorstDayWorld(seed uint64) *world {
 	w := newWorld(seed, 5, 5)
 	w.limits, w.network.modelsTCP, w.network.siteRoundTrip = machine.DefaultLimits, true, 30*time.Millisecond
 	for i, h := range w.hosts {
 		h.site, h.syncDelay = i/2, 2*time.Millisecond
 	}
-	w.createSynchronousShard()
+	return w
+}
+
+func (w *world) delayBucket() {
 	network := w.getRingNetwork()
 	network.MedianLatency, network.P99Latency = 100*time.Millisecond, 400*time.Millisecond
-	return w
 }
 
 // measureLatencies sends one request per requestInterval for duration. Like a submit node, each
@@ -106,4 +116,30 @@ func TestSynchronousFailoverLosesLittleIssuance(t *testing.T) {
 			require.LessOrEqual(t, losses[17], 250*time.Millisecond)
 		})
 	}
+}
+
+func TestEnteringTheSynchronousModeDelaysNoReceiptPastThePromise(t *testing.T) {
+	t.Parallel()
+	const duration = 8 * time.Second
+	var maxLatencies []time.Duration
+	for seed := range uint64(20) {
+		w := newWorstDayWorld(seed)
+		w.configureSynchronousMirror()
+		w.limits.Ring = machine.DefaultLimits.Ring
+		w.proposeMirrorMode(false)
+		w.createShard()
+		w.delayBucket()
+		w.mirror.interceptClaim = func(execute func()) { w.schedule(200*time.Millisecond, execute) } // A GET and a PUT.
+		w.runFor(3 * time.Second)
+		w.proposeMirrorMode(true)
+		latencies := w.measureLatencies(duration)
+		mode := w.getLockRecord().Head.Mirror.Mode
+		w.close()
+		require.NoError(t, w.violation)
+		require.Equal(t, protocol.Synchronous, mode)
+		maxLatencies = append(maxLatencies, slices.Max(latencies))
+	}
+	slices.Sort(maxLatencies)
+	t.Logf("slowest receipt: median %v, p90 %v, worst %v", maxLatencies[10], maxLatencies[17], maxLatencies[19])
+	require.LessOrEqual(t, maxLatencies[19], promisedWriteGap)
 }

@@ -69,13 +69,17 @@ func (s *shard) advanceRenewal() {
 		}
 	case t.renewal == nil:
 		if s.env.Now().Sub(t.unboundTime) >= t.computeRenewalDelay() {
-			t.renewal = &renewal{followers: s.machine.newFollowers(t.head.Membership.Members().Union(s.plan.writeSet)), epoch: s.newEpoch()}
+			t.renewal = &renewal{followers: t.newRenewalFollowers(), epoch: s.newEpoch()}
 		}
 	case t.record.Epoch == t.renewal.epoch:
 		if t.committer.isFlushing = true; t.replicator.isDurable(t.head) && t.ring.isIdle() {
 			s.startRenewedTerm()
 		}
 	}
+}
+
+func (t *term) newRenewalFollowers() []*follower {
+	return t.machine.newFollowers(t.head.Membership.Members().Union(t.plan.writeSet))
 }
 
 // startRenewedTerm keeps the present term open, as the predecessor.
@@ -87,7 +91,9 @@ func (s *shard) startRenewedTerm() {
 	s.term = nil
 	s.succeedTerm(t, cause)
 	s.term.predecessor, s.term.epoch, s.term.replicator.followers = t, t.renewal.epoch, t.renewal.followers
-	s.term.takeover.isEnteringMode = t.isEntryDue()
+	if s.term.takeover.isEnteringMode = t.isEntryDue(); t.isEntryDue() {
+		s.term.takeover.inheritEntrySearch(s.entry.search)
+	}
 	if t.committer.mode.NeedsPut() {
 		state, _ := t.ring.writer.GetState()
 		s.term.takeover.ringState, s.term.takeover.hasSearched = &state, true

@@ -24,8 +24,23 @@ var errAsynchronousSettings = errors.New("the settings ask for the asynchronous 
 // modeEntry is a node's progress toward the synchronous mode.
 type modeEntry struct {
 	nextAttemptTime time.Time
-	// preparedEpoch is the term that has found all keys of the ring.
-	preparedEpoch protocol.Epoch
+	// search is the last one that has found all keys of the ring, or nil.
+	search *entrySearch
+}
+
+// entrySearch is a search of the ring by the serving term of epoch. It has no hint, so it reads every key.
+type entrySearch struct {
+	epoch protocol.Epoch
+	// followers has the boot IDs that were known before the search began.
+	followers []*follower
+	state     ring.State
+}
+
+// followsBootIDs reports whether a takeover of followers may use the search as its own (T1).
+func (e *entrySearch) followsBootIDs(followers []*follower) bool {
+	return !slices.ContainsFunc(followers, func(f *follower) bool {
+		return !slices.ContainsFunc(e.followers, func(known *follower) bool { return known.name == f.name && known.bootID == f.bootID })
+	})
 }
 
 // checkEntryAllowed returns nil if an asynchronous shard should become synchronous.
@@ -47,28 +62,42 @@ func (s *shard) proposesSynchronous(member topology.NodeName) bool {
 	return report.ProposedSettings.WaitsForMirror
 }
 
-// prepareModeEntry runs at each tick. It creates the ring's keys while commits continue.
+// prepareModeEntry runs at each tick. It creates and searches the ring's keys while commits continue.
 func (s *shard) prepareModeEntry() {
-	if !s.isServing() || s.term.head.Mirror.Mode != protocol.Asynchronous || s.env.Now().Before(s.entry.nextAttemptTime) ||
-		!s.getSettings().WaitsForMirror || s.checkEntryAllowed() != nil {
-		return
+	if !s.isServing() || s.term.head.Mirror.Mode != protocol.Asynchronous || !s.getSettings().WaitsForMirror || s.checkEntryAllowed() != nil {
+		s.entry.search = nil
+	} else if !s.env.Now().Before(s.entry.nextAttemptTime) {
+		s.entry.nextAttemptTime = s.env.Now().Add(entryRetryInterval)
+		s.term.searchRingForEntry(true)
 	}
-	epoch := s.term.epoch
-	s.entry.nextAttemptTime = s.env.Now().Add(entryRetryInterval)
-	finish := func(err error) {
-		if err == nil {
-			s.entry.preparedEpoch = epoch
-		} else {
-			s.logger.Warn("cannot enter the synchronous mode", "error", err)
+}
+
+func (t *term) searchRingForEntry(mayCreateKeys bool) {
+	followers := t.newRenewalFollowers()
+	logFailure := func(err error) { t.logger.Warn("cannot enter the synchronous mode", "error", err) }
+	t.findRing(func(state ring.State, err error) {
+		switch {
+		case err != nil:
+			logFailure(err)
+		case !state.HasMissingKeys || !mayCreateKeys:
+			t.entry.search = &entrySearch{t.epoch, followers, state}
+		default:
+			t.mirror.CreateKeys(state, func(err error) {
+				if err != nil {
+					logFailure(t.recordRingError(err))
+				} else if t.err == nil {
+					t.searchRingForEntry(false)
+				}
+			})
 		}
-	}
-	s.findRing(func(state ring.State, err error) {
-		if err != nil || !state.HasMissingKeys {
-			finish(err)
-			return
-		}
-		s.mirror.CreateKeys(state, func(err error) { finish(s.recordRingError(err)) })
 	})
+}
+
+// inheritEntrySearch spares the renewal that enters the mode its search. As after any slow search, the claim detects an outdated result.
+func (t *takeover) inheritEntrySearch(search *entrySearch) {
+	if search.followsBootIDs(t.replicator.followers) {
+		t.awaitSearch, t.hasSearched = func() (ring.State, error) { return search.state, nil }, true
+	}
 }
 
 // isLeavingDue waits for a ready write set, because stale disks matter again once the ring is closed.
@@ -79,7 +108,7 @@ func (s *shard) isLeavingDue(head protocol.Head) bool {
 }
 
 func (t *term) isEntryDue() bool {
-	return t.head.Mirror.Mode == protocol.Asynchronous && t.entry.preparedEpoch == t.epoch && t.checkEntryAllowed() == nil
+	return t.head.Mirror.Mode == protocol.Asynchronous && t.entry.search != nil && t.entry.search.epoch == t.epoch && t.checkEntryAllowed() == nil
 }
 
 // isModeChangeDue reports whether the serving term needs a renewal for another mode.
