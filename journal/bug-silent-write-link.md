@@ -17,6 +17,9 @@ The timeout grows by the monitor's allowance, by the link's last round trip, and
 | Replace the link after 2 s, like the control link | Not built: it misses 1.5 s, and sends the pending batches again in every stall of a disk. |
 | Send the padded polls on the write link | Not built: heartbeats would wait behind entries. |
 
+On three real nodes under a light load, a proxy discarded the bytes of the existing write links to two members. The longest write gaps of four runs were 0.93 to 1.04 s.
+A stall of all disks for 6 s caused no handover for this reason, in the one run whose logs were read whole. The rule for [slow nodes](slow-node-detection.md) caused two.
+
 **What remains.**
 
 - If every node's write links suddenly get a delay of 1.2 s while the control links stay fast, one needless handover follows, with a gap of 5.9 s. The successor has seen that round trip, and stays.

@@ -56,6 +56,8 @@ a renewal with any other boot searches for itself (T1). To the ring, this is a t
 | In the renewal | 1.73, 1.92, 1.96 s |
 | Before it | 0.67, 0.73, 1.13 s |
 
+On three real nodes without load, with 100 ms added to each request to the bucket, that takeover took 1.27 s before and 0.42 s after, in three runs each. The upgrade on contended cores was not repeated.
+
 What remains is the claim, the generation and the first head, which must follow each other. The test is `TestEnteringTheSynchronousModeDelaysNoReceiptPastThePromise`.
 
 ## Large objects
