@@ -68,3 +68,6 @@ Each passes in a scratch copy that tests the same promise. Every script with a m
 ## Repetitions
 
 The adapted scripts make 125 cases, with both modes and a few variants. On a064b20, 123 passed; the others are the rolling restart with 578 errors and the gap of 1.67 s above.
+The 41 cases whose bug is a fork, a loss or a wrong answer passed again after the last fix, on 4dac3bd, and later on 57a79c0.
+
+**Not run:** the scripts' controls and most of their variants, and the tools `history/run_faults.py`, `check_refusals.py` and `test_checker.py`.
