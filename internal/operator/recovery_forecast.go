@@ -85,6 +85,9 @@ func (s RecoveryState) forecastResumptionFromRing(facts verdict.RingFacts) Recov
 		return RecoveryForecast{Summary: describeRefusal(refusal)}
 	}
 	forecast := RecoveryForecast{Summary: fmt.Sprintf("the shard can resume with %d entries, because the mirror's ring has every receipt.", head.Size)}
+	if !s.sources.Ring.IsComplete {
+		forecast.Summary = fmt.Sprintf("the shard can resume with %d entries only if a member has the entries that the bucket lacks; otherwise, bring back the latest data directories.", head.Size)
+	}
 	if !s.record.Exists() && !head.Membership.HasMajority(s.reports.IsTrusted) {
 		forecast.ForkRisks = []string{"the bucket was rolled back together with a disk, which the lock's record might have shown"}
 	}

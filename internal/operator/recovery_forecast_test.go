@@ -66,6 +66,9 @@ func TestForecastRecoveryOfASynchronousShard(t *testing.T) {
 		"halt in the ring": {func(s *RecoveryState) { s.sources.Ring.Restriction.ForkReason = "proof" }, "refused (fork)", false},
 		"restored bucket":  {func(s *RecoveryState) { s.reports, s.sources.Ring.RestoreEvidence = s.reports[:2], "a key is missing" }, "can resume with 10 entries.", true},
 		"total loss":       {func(s *RecoveryState) { s.record, s.reports = protocol.LockRecord{}, nil }, "recover --from-mirror", false},
+		"incomplete bucket": {func(s *RecoveryState) {
+			s.reports[0].Suspect, s.reports[1].Suspect, s.sources.Ring.IsComplete = true, true, false
+		}, "only if a member has the entries that the bucket lacks", false},
 		"incomplete on loss": {func(s *RecoveryState) {
 			s.record, s.reports, s.sources.Ring.IsComplete = protocol.LockRecord{}, nil, false
 		}, "--read-only", false},
