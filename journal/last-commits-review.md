@@ -27,6 +27,7 @@ It now moves the shards back before the kill, and accepts a different successor 
 - **A pooled page buffer is the replica's own memory, or is sent after its return.** Entries are always appended to the caller's buffer, and a response is encoded before `Queue` returns.
 - **A crash after the deletion of an unreadable marker makes a copy an original.** Logs without a marker count as a copy.
 - **The RSA-PSS check ignores the leading bits or the padding.** It encodes the message again from the recovered salt, and compares every byte.
+- **The search that a renewal inherits may be outdated.** The claim then fails and the search is repeated, and the boot IDs precede it, as T1 requires.
 
 ## What remains
 
