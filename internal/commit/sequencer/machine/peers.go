@@ -123,7 +123,7 @@ func (s *shard) listPolledMembers() protocol.WriteSet {
 	case s.term != nil:
 		return s.latestHead.Membership.Members().Union(s.plan.writeSet).Union(s.plan.suspects).Union(s.term.takeover.probedMembers)
 	case s.isStandby():
-		return s.latestHead.Membership.Members().Union(s.plan.writeSet)
+		return s.latestHead.Membership.Members().Union(s.plan.writeSet).Union(s.plan.suspects)
 	default:
 		return nil
 	}
