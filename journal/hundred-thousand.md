@@ -109,12 +109,12 @@ These runs had 3b3d1ec, other hosts, four clients of 8 cores, and the same warm-
 **The goal for five machines is missed, for lack of CPU time.** At 30,000/s a receipt takes 281 µs in the nodes and 160 µs in the tunnel and the kernel. At 45,000/s that is 19.8 of 20 cores, of which the hosts withheld 1.2.
 The run at 36,000/s began without a backlog, and ended overloaded. Admission by queue delay did not change that limit, nor the overload's goodput.
 
-In two of five starts of this cluster, a standby took over within a second of the shard's creation, for "missing heartbeats". There was no load yet, and the cause was not examined.
+In two of five starts of this cluster, a standby took over within a second of the shard's creation, for "missing heartbeats". There was no load yet. The probable cause was [a stale failure of a poll](bug-takeover-after-creation.md).
 
 ## What stands in the way
 
 1. **A member that falls behind at 100,000/s does not catch up while the load lasts.** In the second diagnostic run, it and its replacement wrote 50 and 36 MB/s, against 120 on a current member. A pull copies 12 MiB
-   in one wave of reads, and its source decompresses and compresses every entry again. A sliding window and stored blocks would be the fix; neither was built. No member fell behind in the later runs.
+   in one wave of reads, and its source decompresses and compresses every entry again. A sliding window and stored blocks would be the fix; neither was built, and [the window alone would not suffice](bug-catch-up-at-peak-rate.md). No member fell behind in the later runs.
 2. **A member with 53% withheld was not found late** in the first diagnostic run. The probable cause is that the overload had raised its peers' delays, which are its reference.
 3. **An overload still sustains itself.** The default client repeats a refused submission at once on the next endpoint, whatever its weight, so the nodes refused 2.5 to 8 submissions for each receipt.
 4. **Sealing takes 0.37 cores of each member,** two thirds of it gzip. Building outside the write set would need the WAL's blocks and checksums on another node.

@@ -30,6 +30,7 @@ func Open(options Options) (*Set, error) {
 	options.TileHeight = cmp.Or(options.TileHeight, ct.TileHeight)
 	options.MaxFileBytes = cmp.Or(options.MaxFileBytes, 16<<20)
 	options.MaxChunkBytes = cmp.Or(options.MaxChunkBytes, 2<<20)
+	options.MaxPullBytes = cmp.Or(options.MaxPullBytes, 12<<20)
 	if options.MonotonicClock == nil {
 		options.MonotonicClock = time.Now
 	}

@@ -15,12 +15,8 @@ import (
 	"navarretrust.example/tilelog/internal/format/ct"
 )
 
-const (
-	// maxPullBytes bounds what one pull adds to the journal's queue.
-	maxPullBytes = 12 << 20
-	// maxConcurrentReads of MaxChunkBytes fill a pull.
-	maxConcurrentReads = 6
-)
+// maxConcurrentReads of MaxChunkBytes fill a pull with the default Options.
+const maxConcurrentReads = 6
 
 var errPullReplaced = errors.New("a later pull has replaced this one")
 
@@ -89,7 +85,7 @@ func (s *Set) HandlePull(request *protocolpb.Request, callMember CallMember, res
 func (p *pull) startReads() {
 	plan, options := &p.replica.readPlan, p.replica.set.options
 	entryCount := plan.chunkEntryCount.Load()
-	extraCount := min(int(plan.extraReadCount.Load()), (maxPullBytes-p.byteCount)/options.MaxChunkBytes-1)
+	extraCount := min(int(plan.extraReadCount.Load()), (options.MaxPullBytes-p.byteCount)/options.MaxChunkBytes-1)
 	start := p.read.GetStart()
 	for ; extraCount > 0 && entryCount > 0 && start+entryCount < p.read.GetEnd(); extraCount-- {
 		p.startRead(start, start+entryCount)
@@ -150,7 +146,7 @@ func (p *pull) handleChunk(finished *pendingRead) {
 			// One chunk would have sufficed, and only a pull of one chunk carries the head.
 			p.replica.readPlan.chunkEntryCount.Store(0)
 		}
-		mayRead := p.byteCount < maxPullBytes && set.options.MonotonicClock().Before(p.deadline)
+		mayRead := p.byteCount < set.options.MaxPullBytes && set.options.MonotonicClock().Before(p.deadline)
 		hasMore := next.Start < next.End && (len(p.pendingReads) > 0 || mayRead)
 		if hasMore && len(p.pendingReads) == 0 {
 			p.startReads()

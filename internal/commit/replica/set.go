@@ -47,6 +47,8 @@ type Options struct {
 	TileHeight    int
 	MaxFileBytes  int64
 	MaxChunkBytes int
+	// MaxPullBytes bounds what one pull adds to the journal's queue.
+	MaxPullBytes int
 }
 
 // Set holds a node's replica of every configured shard. A replica is empty until

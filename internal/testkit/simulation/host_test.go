@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"slices"
@@ -60,6 +61,8 @@ type host struct {
 	onDiskFault func()
 	// syncDelay is the constant part of the journal's fsync latency, and maxSyncDelay bounds the random part.
 	syncDelay, maxSyncDelay time.Duration
+	// maxChunkBytes and maxPullBytes, unless zero, are the replica.Options of the next start.
+	maxChunkBytes, maxPullBytes int
 	// usesClones directs this host's requests to a node's clone, if it has one.
 	usesClones bool
 	// refusesConnections drops the other hosts' requests, but not their responses.
@@ -111,7 +114,7 @@ func (h *host) start() {
 	p.replicas, err = replica.Open(replica.Options{
 		Name: h.name, Logs: logs, Settings: h.settings, FS: pebblefs.Adapt(faultyFS{h.disk, h}), Directory: walDirectory, WasCopied: h.wasCopied,
 		WallClock: p.WallClock, MonotonicClock: w.now, Logger: logger, BootID: protocol.BootID(w.random.Uint64() | 1),
-		TileHeight: 2, MaxFileBytes: 4000, MaxChunkBytes: 300,
+		TileHeight: 2, MaxFileBytes: 4000, MaxChunkBytes: cmp.Or(h.maxChunkBytes, 300), MaxPullBytes: h.maxPullBytes,
 		StartTask: p.startJournalWrite, Fail: p.handleDiskFault,
 	})
 	if errors.Is(err, errDiskFault) {
