@@ -79,6 +79,8 @@ type Service struct {
 	lifetime context.Context
 	stop     context.CancelFunc
 
+	// submissionMutex is held by the one submission that waits for mutex.
+	submissionMutex sync.Mutex
 	// mutex is held during an event, which began at eventTime.
 	mutex      sync.Mutex
 	eventTime  time.Time
@@ -144,8 +146,25 @@ func (s *Service) Run(ctx context.Context) error {
 // runEvent runs event on the caller's goroutine, since waking another costs more than most
 // events do. It reports false if the service has stopped.
 func (s *Service) runEvent(event func()) bool {
+	s.acquireMutex()
+	return s.runEventAndUnlock(event)
+}
+
+// runSubmissionEvent is runEvent behind the other submissions. Each submit node can have one waiting,
+// and a heartbeat or the result of a swap that waited behind hundreds would cause a takeover.
+func (s *Service) runSubmissionEvent(event func()) bool {
+	s.submissionMutex.Lock()
+	s.acquireMutex()
+	s.submissionMutex.Unlock()
+	return s.runEventAndUnlock(event)
+}
+
+func (s *Service) acquireMutex() {
 	<-s.started
 	s.mutex.Lock()
+}
+
+func (s *Service) runEventAndUnlock(event func()) bool {
 	if s.lifetime.Err() != nil {
 		s.mutex.Unlock()
 		return false

@@ -61,7 +61,7 @@ func (s *Service) submit(request *sequencerpb.SubmitRequest, call *submitCall) {
 		issuers = append(issuers, ct.NewIssuer(der))
 	}
 	call.entryCount, call.parseTime = submissions.Count(), time.Now()
-	isRunning := s.runEvent(func() {
+	isRunning := s.runSubmissionEvent(func() {
 		call.queueTime = s.eventTime
 		s.machine.Submit(ct.ShardName(request.Shard), topology.NodeName(request.Member), submissions, issuers, func(answer machine.Answer, err error) {
 			call.answer, call.err, call.endTime = answer, err, s.eventTime
