@@ -56,4 +56,4 @@ This index leads to the main decisions. The files `bug-*.md` each describe one b
 | What limits the rate on separate machines? | [write-path-on-machines](write-path-on-machines.md), [hundred-thousand](hundred-thousand.md) |
 | What do failures cost at the peak? | [worst-day-on-machines](worst-day-on-machines.md), [synchronous-mirror-on-machines](synchronous-mirror-on-machines.md) |
 | What limits large trees and large clusters? | [large-shards-on-machines](large-shards-on-machines.md), [thousand-nodes](thousand-nodes.md) |
-| How do the first version and other logs compare? | [baseline](baseline.md), [peer-comparison](peer-comparison.md) |
+| How do the first version and other logs compare? | [baseline](baseline.md), [peer-comparison](peer-comparison.md), [peers-third-release](peers-third-release.md) |
