@@ -23,7 +23,7 @@ This index leads to the main decisions. The files `bug-*.md` each describe one b
 |---|---|
 | Where does a submission's CPU time go? | [request-pipeline](request-pipeline.md), [vector-verification](vector-verification.md), [batch-signing](batch-signing.md) |
 | Why do all shards commit together? | [rounds](rounds.md), [shared-journal](shared-journal.md), [compressed-blocks](compressed-blocks.md) |
-| What happens under overload? | [admission](admission.md), [handshake-admission](handshake-admission.md), [connections](connections.md) |
+| What happens under overload? | [admission](admission.md), [outages-and-the-window](outages-and-the-window.md), [handshake-admission](handshake-admission.md), [connections](connections.md) |
 | How are failed and slow nodes found and replaced? | [failure-detection](failure-detection.md), [failover-at-the-peak](failover-at-the-peak.md), [peer-monitor](peer-monitor.md) |
 | What limits twenty machines, and five? | [write-path-on-machines](write-path-on-machines.md), [hundred-thousand](hundred-thousand.md) |
 | How does a member catch up? | [pulled-catch-up](pulled-catch-up.md) |
@@ -54,6 +54,6 @@ This index leads to the main decisions. The files `bug-*.md` each describe one b
 |---|---|
 | How are load and faults generated, and the promises checked? | [load-generation](load-generation.md), [fault-harness](fault-harness.md), [worst-day-harness](worst-day-harness.md) |
 | What limits the rate on separate machines? | [write-path-on-machines](write-path-on-machines.md), [hundred-thousand](hundred-thousand.md) |
-| What do failures cost at the peak? | [worst-day-on-machines](worst-day-on-machines.md), [synchronous-mirror-on-machines](synchronous-mirror-on-machines.md) |
+| What do failures cost at the peak? | [worst-day-at-full-size](worst-day-at-full-size.md), [balancer-in-a-failover](balancer-in-a-failover.md), [worst-day-on-machines](worst-day-on-machines.md), [synchronous-mirror-on-machines](synchronous-mirror-on-machines.md) |
 | What limits large trees and large clusters? | [large-shards-on-machines](large-shards-on-machines.md), [thousand-nodes](thousand-nodes.md) |
 | How do the first version and other logs compare? | [baseline](baseline.md), [peer-comparison](peer-comparison.md), [peers-third-release](peers-third-release.md) |

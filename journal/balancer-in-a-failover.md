@@ -12,6 +12,8 @@ The balancers' request logs and the nodes' logs showed four faults, none of whic
 
 The changes were measured together, and with [that of the window](outages-and-the-window.md), because a run needs twelve machines.
 
+The plain check passes a node whose certificate has the wrong name or issuer. All nodes get the same files, and `observe layer4` then removes such a node again and again.
+
 ## Shedding began too early
 
 The second run on machines still lost 0.8 to 1.2 s in a failover. A bucket with a latency of 180 ms reproduced that on one machine at 4,500/s. HAProxy's log then showed 4,137 refusals between 1.3 and 1.6 s after the fault,
@@ -22,7 +24,7 @@ against 1,128 timeouts. Those requests would have succeeded. The rule shed a flo
 | 2 s | 20% | Not recorded | 3% (with the long attempt below) |
 | 4 s | 0% | 2% | 11%, without any shedding |
 
-A stall of 5 s lost 6.04 s before and 6.26 s after, in one run each at 3,000/s. The write gaps differed from run to run, between 1.2 and 1.8 s, and matter more than this rule.
+The cost is in long outages: a stall of 5 s lost 6.04 s with 1,865 closed connections before, and 6.26 s with 2,537 after, in one run each at 3,000/s. The write gaps differed from run to run, between 1.2 and 1.8 s, and matter more than this rule.
 
 ## Not kept
 
