@@ -42,7 +42,7 @@ The first run of 5 minutes, before any fault, and the commits of the site's back
 
 | Mean ms | Normal | The backlog | Least possible |
 |---|---|---|---|
-| Client and balancer: about half of the nodes are 30 ms away | About 40 | Not measured | 0 to 30 |
+| Client and balancer, 30 ms from three of the nodes; the clients' median less the nodes' mean | About 40 | Not measured | 0 to 30 |
 | Receiving, looking up, verifying, signing and their waits | 6 | 27 | 0.1 |
 | To the sequencer and back | 16 | 60 | 0 to 30 |
 | Its queue, and sequencing | 8 | 229 | 0 |
@@ -63,7 +63,7 @@ Five replicas, 40 monitors, tile uploads and the machines' slower cores are the 
 
 1. **The backlog must cross the successor's link six times.** A failure is detected after about 0.4 s, and the takeover took 0.5 to 1.3 s. By then 30,000 to 45,000 entries wait, or up to 40 MB.
    They are received once, and sent to the members and the bucket. Their append took 180 to 360 ms instead of 35, and their PUT 280 to 410 ms instead of 217. Whatever was sent in the last 0.35 s before the fault, or the first tenths after it, then misses its 2 s.
-   That grows from nothing at a takeover of 0.85 s to 0.9 s lost at 1.3 s.
+   The site's takeover was the slowest, and its three survivors then used up to 7.2 cores each.
 2. **A takeover makes three requests to the bucket in a row:** the search, the claim and the first head. If the lock's leader has failed too, an election precedes them.
 3. **HAProxy's retry after 900 ms repeats the requests of those same moments.** With three nodes, that filled the memory budget: 13,929 refusals in one second.
 4. **A slow disk met two starved hosts.** The sequencer handed over after 2 s, to a node from which the host then withheld 44 to 67%, while a third lost up to 40%. That successor handed over 10 s later.
