@@ -15,3 +15,7 @@ its cached row, and `status` takes the table of the first seed that answers. The
 
 **Tests.** `TestSyncedNodeWithAStaleCacheOmitsARemovedNode` is an expected failure. The end-to-end test is weaker than before, as an independent reviewer found: it checks `status` only after the stale node has read the removal.
 The expected failure asserts the earlier moment, for the membership table. The former searches only the tables of `status`, because the text above them quotes earlier refusals.
+
+**A lasting variant (open).** In the [last repetition of the promise check](promise-check-third-release.md), a node was removed, every disk was emptied and rebuilt from the bucket, and one node was then restored from before the removal.
+No tombstone was left, so `status` reported the removed node as down for the remaining 90 s. Nothing else was affected. The stale node cannot tell that row from one of a member that has been down since the loss.
+`TestCacheFromBeforeARemovalAndTheLossOfAllDisksOmitsTheRemovedNode` is its expected failure.

@@ -88,3 +88,8 @@ There, some health checks took over 750 ms, in one run 8%, and the search of the
 
 Wrong clocks, restored memory, torn writes, a second copy of a whole cluster, imports, retirement, the rotation of certificates, TLS and HAProxy on the public port, overload, separate machines, more than six nodes, trees of over 160,000 entries,
 a real provider's S3, and runs of over ten minutes. Nearly all reads and duplicates of sealed entries concerned one or two segments.
+
+## On the released code
+
+The repetition on 4be5c44, with a new seed, verified 448,125 receipts in 96 episodes, and every rule held. The twelve single failovers had write gaps of 0.06 to 0.76 s.
+One of its runs ended early, because `status` [kept listing a removed node](bug-stale-cache-lists-removed-node.md). All 125 cases of the [earlier bugs' scripts](finds-after-the-mirror.md), in their adapted form, passed on the same build.

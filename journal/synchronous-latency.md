@@ -91,3 +91,5 @@ A crash differs from a pause in that the dead node's clients move at once, so th
 The first appends then took 221 ms instead of 35, and the takeovers of the three other runs 0.60, 0.76 and 0.99 s, against about 0.5 s in the simulation. Calls of over 1.25 s closed the admission window, and its refusals lasted 4 s more.
 
 Two changes are untried: keeping a takeover's own delay out of the window, and postponing handshakes on the node that takes over. At 24,000/s HAProxy could not be measured, because 20,000 descriptors hold only the 10,000 connections of the steady state.
+
+The first was [then built](outages-and-the-window.md). At 4be5c44, three crashes cost 0.35, 0.02 and 0.30 s on the same machine. The runs did not alternate with the older build. [Separate machines](worst-day-at-full-size.md) then carried that rate through HAProxy.
