@@ -89,3 +89,15 @@ PUTs of eight idle shards in 120 s, without the 12 to 16 of `log.v3.json`, which
 An unchanged tree's checkpoint is uploaded every 10 s at most, in either mode. A cold start reads the generation record, which covers it.
 **The asynchronous record must still be written every second.** Its timestamp is the only sign that the original cluster runs: a copy waits 4 s for it to change, and a record that is 10 s older than the disks stops a cold start.
 At 12 s, the first wait and both windows would have to grow by as much.
+
+## The lag of both modes
+
+`commitbench -nodes 5 -mirror MODE` measured the age of the oldest receipt that the bucket's checkpoint lacked. Each case ran for 10 to 22 s on one machine, with the [test bucket](../docs/testing.md#measuring).
+Cells are the median and the maximum, in seconds. The last two asynchronous runs had a steal of 9% and 17%.
+
+| Entries/s | Synchronous | Asynchronous |
+|---|---|---|
+| 24,000 | 1.0, 1.8 | 1.4, 3.0 |
+| 100,000 | 2.2, 3.4 | 2.6, 4.6 |
+| 40,000, while an uploading node is paused | 1.9, 4.5 | 3.8, 5.6 |
+| 40,000, while the sequencer is paused | 2.8, 6.4 | 3.8, 7.3 |

@@ -75,3 +75,22 @@ Five replicas, 40 monitors, tile uploads and the machines' slower cores are the 
 ## Wrong guesses
 
 I expected the takeover to be slowed by handshakes on the nodes, as it is without a balancer, and had planned to postpone them. Behind HAProxy the nodes have almost none, and the first run's takeover took only 0.58 s. The loss was in what followed it.
+
+## The other events, on one machine
+
+These are the last runs of every event of `worst-day --short`, without a mirror or a balancer, at 4 cores per node. They precede the changes above. In a row with *, a client fell behind.
+
+| Event | Lost issuance, s | Write gap, s | p99, ms | Goal |
+|---|---|---|---|---|
+| None | 0 | 0.05 | 189 | Met |
+| The sequencer crashes, or is cut off in any of four ways | Up to 0.003 | 0.75 to 0.92 | Up to 1,191 | Met |
+| Its site is lost, and returns | 0 | 0.87 | 882 | Met |
+| A member returns with an old or empty disk | Up to 0.1 | 0.12 | Up to 1,545 | Met |
+| The sequencer has a slow disk, or 5% packet loss | Up to 0.11 | Up to 0.99 | Up to 1,964 | Met |
+| It has 15% packet loss, or a quarter of its CPU time* | 1.8 and 0.56 | Up to 1.12 | Over 2,000 | **Missed** |
+| Another member is slow | 0 | Under 0.1 | Up to 250 | Met |
+| Two of three members have slow disks* | 3.4 | 0.79 | Over 2,000 | **Missed** |
+| All nodes stall for 5 s* | 6.6 | 6.1 | | **Missed** |
+| One-core nodes are offered twice their capacity | | 0.2 | | **Missed**: they serve 81% of it |
+| 12,000 cross-posts a second, 1,000 monitors, or 40 downloads | 0 | Under 0.1 | Up to 306 | Met |
+| At 3,000/s, every fsync takes 150 ms | 0.86 | 0.95 | Over 2,000 | **Missed** |
