@@ -72,6 +72,9 @@ Five replicas, 40 monitors, tile uploads and the machines' slower cores are the 
 5. **A stall ends with a takeover,** which took 0.7 to 1.3 s more. While no node answers, HAProxy [closes connections without a response](bug-haproxy-closes-without-response.md), until it begins to shed after 2 s.
 6. **HTTP/2 costs as much as the rest of a receipt.** The balancer needs it, or each pending request would need a handshake on a node. A server that reads frames and submits batches without a goroutine per stream was not built.
 
+On one idle machine with 4 cores per node, a synchronous mirror and no balancer, the same code lost nothing for the slow disk or the site, in one run each, with write gaps of 1.0 s.
+Those runs count only the nodes that still work, their disk is a model, and their links have no limit. They suggest that the two misses come from the links and the steal, but do not prove it.
+
 ## Wrong guesses
 
 I expected the takeover to be slowed by handshakes on the nodes, as it is without a balancer, and had planned to postpone them. Behind HAProxy the nodes have almost none, and the first run's takeover took only 0.58 s. The loss was in what followed it.
